@@ -1,6 +1,6 @@
 # A named database that was ended and followed under another name kept its deleted rows
 
-**Status:** Fixed, for sources that release 0.8.0 or later ends.
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md): a first start over any rows needs `--copy-again`, whoever has stored them. See `test_an_ended_source_is_followed_again_only_by_a_new_copy` in `tests/follow/test_postgres_copies.py`.
 
 **Found by:** the tester of the followers' fixes.
 

@@ -1,6 +1,6 @@
 # A dropped expression, or many new labels, stop a follower needlessly
 
-**Status:** Open for labels that are in the key, or are renumbered within a look of a change that the follower stores. Fixed otherwise.
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md), which needs no operator. See `test_labels_may_be_renumbered_while_they_are_used` in `tests/follow/test_postgres_backlogs.py`.
 
 **Found by:** the reviewer of the second fixes.
 

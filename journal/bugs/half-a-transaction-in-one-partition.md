@@ -1,6 +1,6 @@
 # Reads of one partition key showed half of a transaction of PostgreSQL
 
-**Status:** Fixed in part: for most transactions that fit a batch.
+**Status:** Fixed in 0.9.0: each partition gets its share of a batch in one entry, and answers `503` within a transaction that outgrows a batch. See `test_rows_that_trade_partitions_leave_with_their_transaction`, `test_unchanged_long_texts_split_no_transaction` and `test_no_read_sees_half_of_a_transaction_that_outgrows_a_batch` in `tests/follow/test_whole_transactions.py`.
 
 **Found by:** the connectors' tester.
 

@@ -1,6 +1,6 @@
 # A late repeat of the watch lets a truncation erase a new source's rows
 
-**Status:** Open
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md): a mirror has one writer, and nothing empties a table in place. `test_a_late_repeat_of_the_watch_erases_no_loaded_file` in `tests/follow/test_postgres_copies.py` checks that.
 
 **Found by:** reading, and then shown by its test.
 

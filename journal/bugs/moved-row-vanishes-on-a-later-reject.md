@@ -1,7 +1,6 @@
 # A moved row vanishes when a later update of it is rejected
 
-**Status:** Open for a row that was itself rejected or read ahead before, after some hundreds of such rows, and after a reject from before
-the proof. Fixed otherwise.
+**Status:** Ended in 0.9.0 by [another promise](../postgres-copies.md): only whole rows are stored, and a reject removes its row, so the table equals a new copy. See `test_a_moved_row_outlasts_rejects_before_and_after` in `tests/follow/test_postgres_long_texts.py`.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 

@@ -1,6 +1,6 @@
 # A follower of PostgreSQL stops where it cannot tell that nothing is missing
 
-**Status:** Open for rewrites, for [an attached partition](reattached-partition-is-missed.md), and for the vacuum, the savepoint and the role where no column can hold long values. Fixed otherwise.
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md), which needs no operator. See `test_a_change_that_only_looks_harmful_stops_nothing` in `tests/follow/test_postgres_backlogs.py`.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 

@@ -1,6 +1,6 @@
 # A follower misses the renaming of a label that it never saw
 
-**Status:** Open for a label in the primary key. Fixed otherwise.
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md): any change of a label changes the hash of the catalog. See `test_an_older_transaction_swaps_new_labels` in `tests/follow/test_postgres_backlogs.py`.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 

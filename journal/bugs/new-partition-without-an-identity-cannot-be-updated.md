@@ -1,6 +1,6 @@
 # A follower's publication stops the updates of a new partition that has no primary key
 
-**Status:** Open.
+**Status:** Fixed in 0.9.0: a partitioned table needs a primary key, which new partitions inherit, and is refused before it is published. See `test_a_new_partition_without_a_primary_key_can_be_updated` in `tests/follow/test_postgres_server.py`.
 
 **Found by:** the follow tester, who inferred it.
 

@@ -1,6 +1,6 @@
 # A table keeps values that a restore of PostgreSQL has undone
 
-**Status:** Fixed, at level 1 only while the follower keeps running.
+**Status:** Fixed in 0.9.0: [nothing is read ahead](../postgres-copies.md). See `test_a_row_keeps_nothing_that_a_restore_undoes` in `tests/follow/test_postgres_long_texts.py`.
 
 **Found by:** the tester of the PostgreSQL fixes.
 

@@ -1,6 +1,6 @@
 # A restart of PostgreSQL asks for a new copy because of an old reject
 
-**Status:** Open
+**Status:** Fixed in 0.9.0: [nothing is read ahead](../postgres-copies.md). See `test_a_restart_passes_a_bad_row_that_was_never_read_ahead` in `tests/follow/test_postgres_long_texts.py`.
 
 **Found by:** the tester of the followers' fixes. Commit f8f261e1 caused it.
 

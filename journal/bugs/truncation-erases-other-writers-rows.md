@@ -1,6 +1,6 @@
 # A followed truncation erased the rows of other clients
 
-**Status:** Fixed from level 2 on, but for a [late repeat of the watch](late-watch-erases-a-loaded-file.md).
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md): a mirror has one writer, and a first start over any rows needs `--copy-again`. See `test_a_first_start_spares_the_rows_of_others` and `test_a_row_that_comes_just_before_the_first_copy_is_spared` in `tests/follow/test_postgres_copies.py`.
 
 **Found by:** the known-issues tester, at 3032c238.
 

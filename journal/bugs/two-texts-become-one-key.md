@@ -1,7 +1,6 @@
 # Two text keys of PostgreSQL become one row
 
-**Status:** Open for a source whose keys already mix spellings when a follower takes over from 0.7.0, or restarts at level 1. Fixed
-otherwise.
+**Status:** Fixed in 0.9.0 by [copying anew on doubt](../postgres-copies.md): every mirror begins with a copy, whose note has the forms of all its keys. See `test_two_texts_do_not_become_one_key` in `tests/follow/test_followed_values.py`, and for older feeds `tests/upgrades/test_old_feeds.py`.
 
 **Found by:** the export tester.
 

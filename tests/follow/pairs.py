@@ -48,6 +48,8 @@ class Pair:
             return follower.failure()
 
     def await_equal(self, follower: Follower) -> None:
+        """For a follower that makes no further copy."""
+        follower.await_following()
         expected = as_exact(self.schema, self.server.rows(self.name))
         follower.until(lambda: table_rows(self.cluster, self.name) == expected)
 
@@ -58,16 +60,34 @@ class Pair:
         assert table_rows(self.cluster, self.name) == as_exact(self.schema, self.server.rows(self.name))
         return True
 
+    def check_copied(self, follower: Follower, cause: str = "") -> None:
+        """It copies the table anew by itself."""
+        assert self.catches_up(follower), follower.said()
+        assert any(" anew, as " in line and cause in line for line in follower.said().splitlines()), follower.said()
+
     def check_broken(self, follower: Follower, cause: str, *flags: object, mend: str = "") -> None:
-        """It stops, and stays stopped until a new copy."""
+        """It stops, and keeps the rows until a new copy is asked for."""
         assert not self.catches_up(follower)
         assert cause in follower.failure()
+        rows = table_rows(self.cluster, self.name)
         self.run(mend)
         with self.follow(*flags) as again:
             assert not self.catches_up(again)
             assert "--copy-again" in again.failure()
+        assert table_rows(self.cluster, self.name) == rows
         with self.follow(*flags, "--copy-again") as mended:
             assert self.catches_up(mended), mended.said()
+
+    def slots(self) -> list[str]:
+        """Those that have a publication of the table, which each of a follower's own has."""
+        return self.server.run(f"""select slot_name from pg_replication_slots
+            join pg_publication_tables on pubname = slot_name and tablename = '{self.name}'""").split()
+
+    def check_one_slot(self) -> None:
+        """And one publication: no other of its feed is left."""
+        (slot,) = self.slots()
+        names = "select slot_name from pg_replication_slots union all select pubname from pg_publication"
+        assert [name for name in self.server.run(names).split() if name.startswith(slot[:26])] == [slot, slot]
 
 
 def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migration: str, *flags: str) -> Pair:

@@ -10,7 +10,7 @@ from typing import Any
 
 import pytest
 from conftest import StartCluster
-from exports import EVERY_TYPE, as_exact, draw_row, example, run_line, table_rows, without_times
+from exports import EVERY_TYPE, draw_row, example, run_line, without_times
 from feeds import MOVING, PostgresFeed, stored
 from harness import Cluster, eventually
 from pairs import NOTED, Pair, server
@@ -53,7 +53,7 @@ def test_every_type_comes_through_the_copy_and_the_log(cluster: Cluster, server:
         pair.run("update $ set id = -id where id % 11 = 0; begin; delete from $; rollback")
         pair.await_equal(follower)
         pair.run("begin; truncate $; insert into $ (id, ts) values (1, now()); commit")
-        pair.await_equal(follower)
+        pair.check_copied(follower, "truncated")
         follower.stop()
 
 
@@ -67,6 +67,7 @@ def test_every_type_comes_through_the_copy_and_the_log(cluster: Cluster, server:
         ("create table $ (id int primary key, account int)", "has no column step"),
         ("create table $ (id int, account int, step int, notes text)", "has the column notes and lacks note"),
         ("create table $ (id int, account int, step int generated always as (id) stored)", "is generated"),
+        ("create table $ (id int, account int, step int, unique (id)) partition by hash (id)", "has no primary key"),
         ("create view $ as select 1", "has no table $; name it with --from"),
     ],
 )
@@ -77,19 +78,6 @@ def test_an_unfit_table_is_refused_with_the_fix(
     assert advice.replace("$", pair.name) in pair.refusal()
     assert server.run(f"select count(*) from pg_publication_tables where tablename = '{pair.name}'") == "0"
     assert report_of(cluster, pair.name) == {}
-
-
-@pytest.mark.parametrize("identity", ["default", "full"])
-def test_a_long_text_survives_updates_that_leave_it_out(cluster: Cluster, server: Postgres, identity: str) -> None:
-    definition = f"""create table $ (id int, account int, step int, note text, primary key (account, id));
-        alter table $ alter note set storage external, replica identity {identity}"""
-    pair = Pair(cluster, server, {**NOTED, "version_by": "step"}, definition)
-    pair.run("insert into $ select n, 1, 9, repeat(n::text, 3000) from generate_series(1, 3) n")
-    with pair.follow() as follower:
-        pair.await_equal(follower)
-        pair.run("""begin; insert into $ values (4, 1, 9, repeat('é', 2000)); update $ set step = 8;
-            update $ set step = 7 where id > 1; update $ set account = 2 where id > 2; update $ set step = 6; commit""")
-        pair.await_equal(follower)
 
 
 def test_a_partitioned_table_of_another_name_and_owner(cluster: Cluster, server: Postgres) -> None:
@@ -130,16 +118,15 @@ def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Postgre
     eventually(lambda: any(series.encode() in cluster.request("GET", "/metrics", node=n).body for n in cluster.ids))
 
 
-def test_a_copy_that_is_cut_short_leaves_no_row_that_has_gone(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server)
+def test_a_copy_that_is_cut_short_leaves_no_row_and_no_slot(cluster: Cluster, server: Postgres) -> None:
+    pair, slots = Pair(cluster, server), server.run("select slot_name from pg_replication_slots")
     pair.run("insert into $ select n, n % 100, nullif(n, 60000) from generate_series(1, 60000) n")
-    assert "row 60000 of the first copy" in pair.refusal()
-    assert stored(cluster, pair.name)
+    assert "row 60000 of the copy" in pair.refusal()
+    assert (stored(cluster, pair.name), server.run("select slot_name from pg_replication_slots")) == ([], slots)
     assert eventually(lambda: report_of(cluster, pair.name))["copying"]
     pair.run("delete from $ where id % 1000 = 0; update $ set account = 100 + id where id % 1000 = 1")
     with pair.follow() as follower:
-        follower.until(lambda: report_of(cluster, pair.name).get("copying") is False)
-        assert table_rows(cluster, pair.name) == as_exact(NOTED, server.rows(pair.name))
+        assert pair.catches_up(follower), follower.said()
 
 
 def test_a_new_column_is_followed_without_a_restart(cluster: Cluster, server: Postgres) -> None:
@@ -148,70 +135,10 @@ def test_a_new_column_is_followed_without_a_restart(cluster: Cluster, server: Po
         follower.await_following()
         pair.schema = {**NOTED, "columns": [*NOTED["columns"], {"name": "fee", "type": "int32", "nullable": True}]}
         cluster.create_table(pair.name, pair.schema)
-        pair.run(
-            "insert into $ values (1, 1, 1); alter table $ drop note, add fee int; insert into $ values (2, 1, 1, 5)"
-        )
-        pair.await_equal(follower)
+        pair.run("insert into $ values (1, 1, 1); alter table $ add fee int; insert into $ values (2, 1, 1, '', 5)")
+        assert pair.catches_up(follower), follower.said()
         pair.run("alter table $ replica identity default; update $ set account = 2")
-        assert "did not include account" in follower.failure()
-
-
-def test_a_truncation_spares_the_rows_of_another_source(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
-    pair = Pair(cluster, server)
-    (tmp_path / "old.csv").write_text("id,account,step\n9,9,9\n")
-    cluster.cli("load", pair.name, tmp_path / "old.csv")
-    with pair.follow() as follower:
-        follower.await_following()
-        pair.run("truncate $")
-        assert "old.csv" in follower.failure()
-    assert "old.csv" in pair.refusal("--copy-again")
-    assert stored(cluster, pair.name) == [(9, 9, 9)]
-
-
-def test_a_truncation_spares_the_rows_of_a_client(start_cluster: StartCluster, server: Postgres) -> None:
-    cluster = start_cluster(nodes=1, replicas=1)
-    pair = Pair(cluster, server)
-    pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
-    with pair.follow() as follower:
-        pair.await_equal(follower)
-        follower.await_following()
-    cluster.insert(pair.name, [{"id": 99, "account": 9, "step": 9}])
-    cluster.retrying("POST", f"/v1/tables/{pair.name}/purge").ok()  # The write leaves the log.
-    cluster.kill(1)
-    cluster.start(1)
-    pair.run("truncate $; insert into $ values (1, 1, 2)")
-    assert "other clients wrote" in pair.refusal()
-    assert "other clients wrote" in pair.refusal("--copy-again")
-    assert len(stored(cluster, pair.name)) == 21
-    with pair.follow("--erase-other-rows") as follower:
-        pair.await_equal(follower)
-    pair.run("insert into $ values (9, 9, 2); truncate $")
-    with pair.follow() as follower:
-        pair.await_equal(follower)
-
-
-@pytest.mark.parametrize("partitions", [1, 3, 8])
-def test_a_restored_table_knows_whether_a_client_wrote_rows(
-    start_cluster: StartCluster, server: Postgres, tmp_path: Path, partitions: int
-) -> None:
-    old = start_cluster(nodes=1, partitions=3)
-    mixed, sole = Pair(old, server), Pair(old, server)
-    for pair in (mixed, sole):
-        pair.run("insert into $ select n, n, 1 from generate_series(1, 20) n")
-        with pair.follow() as follower:
-            pair.await_equal(follower)
-            follower.await_following()
-            follower.stop()
-    old.insert(mixed.name, [{"id": 99, "account": 9, "step": 9}])
-    old.cli("backup", tmp_path / "backup")
-    new = mixed.cluster = sole.cluster = start_cluster(nodes=1, partitions=partitions)
-    new.cli("restore", tmp_path / "backup")
-    for pair in (mixed, sole):
-        pair.run("truncate $; insert into $ values (1, 1, 2)")
-    with sole.follow() as follower:
-        sole.await_equal(follower)
-    assert "other clients wrote" in mixed.refusal()
-    assert len(stored(new, mixed.name)) == 21
+        assert "lacks the value of account" in follower.failure()
 
 
 def test_a_table_that_is_swapped_for_another_stops_it(cluster: Cluster, server: Postgres) -> None:
@@ -223,7 +150,7 @@ def test_a_table_that_is_swapped_for_another_stops_it(cluster: Cluster, server: 
         assert "dropped and made again" in follower.failure()
 
 
-def test_a_row_enters_no_partition_before_it_has_left_the_last(start_cluster: StartCluster, server: Postgres) -> None:
+def test_a_move_waits_for_a_partition_that_is_away(start_cluster: StartCluster, server: Postgres) -> None:
     cluster = start_cluster(nodes=4, replicas=1)
     pair = Pair(cluster, server)
 
@@ -242,28 +169,41 @@ def test_a_row_enters_no_partition_before_it_has_left_the_last(start_cluster: St
         cluster.pause(away)
         pair.run(f"begin; update $ set account = {goal} where id = 2; update $ set account = {goal}; commit")
         follower.until(lambda: read(free)["rows"] == [])
-        assert 1 not in [row["id"] for _ in range(20) for row in read(goal)["rows"]]
+        assert {len(read(goal)["rows"]) for _ in range(20)} <= {0, 2}
         cluster.resume(away)
         pair.await_equal(follower)
 
 
-def test_a_lost_slot_needs_a_new_copy_and_the_end_drops_it(cluster: Cluster, server: Postgres) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize(
+    ("loss", "cause"),
+    [
+        ("pg_replication_slot_advance('@', pg_current_wal_lsn())", "log starts after"),
+        ("pg_drop_replication_slot('@')", "has lost the slot"),
+    ],
+    ids=["advanced", "dropped"],
+)
+def test_a_lost_slot_needs_a_new_copy_and_the_end_drops_it(
+    cluster: Cluster, server: Postgres, loss: str, cause: str, restarts: bool
+) -> None:
     pair = Pair(cluster, server)
     pair.run("insert into $ values (1, 1, 1), (2, 2, 2)")
     with pair.follow() as follower:
         follower.await_following()
-    slot = server.run(f"select pubname from pg_publication_tables where tablename = '{pair.name}'")
+    (slot,) = pair.slots()
     eventually(lambda: server.run(f"select active from pg_replication_slots where slot_name = '{slot}'") == "f")
-    pair.run(f"delete from $ where id = 1; select pg_replication_slot_advance('{slot}', pg_current_wal_lsn())")
-    assert "PostgreSQL's log starts at" in pair.refusal()
-    server.run(f"select pg_drop_replication_slot('{slot}')")
-    assert "has lost the slot" in pair.refusal()
-    with pair.follow("--copy-again") as follower:
-        pair.await_equal(follower)
+    pair.run(f"delete from $ where id = 1; select {loss.replace('@', slot)}; checkpoint")
+    if restarts:
+        server.stop()
+        server.start()
+    with pair.follow() as follower:
+        (pair.check_broken if restarts else pair.check_copied)(follower, cause)
+    with pair.follow() as follower:
         follower.await_following()
+        pair.check_one_slot()
         assert "no longer follows" in cluster.cli("follow", pair.name, server.url, "--end").stdout
         assert "forgotten" in follower.failure()
-    assert slot not in server.run("select slot_name from pg_replication_slots; select pubname from pg_publication")
+    assert slot[:26] not in server.run("select slot_name from pg_replication_slots; select pubname from pg_publication")
     assert (report_of(cluster, pair.name), stored(cluster, pair.name)) == ({}, [(2, 2, 2)])
 
 
@@ -313,23 +253,3 @@ def test_the_manuals_example(cluster: Cluster, server: Postgres, tmp_path: Path)
                 background.enter_context(following(cluster, *shlex.split(line)[2:-1]))
             else:
                 await_output(line, printed)
-
-
-@pytest.mark.parametrize("truncates", [False, True])
-def test_long_texts_that_move_between_two_tries_of_a_copy(cluster: Cluster, server: Postgres, truncates: bool) -> None:
-    definition = """create table $ (id int, account int, step int, note text, primary key (account, id));
-        alter table $ alter note set storage external"""
-    pair = Pair(cluster, server, NOTED, definition)
-    fill = "insert into $ select n, 1, 1, repeat(n::text, 3000) from generate_series(1, 5) n"
-    pair.run(f"{fill}; insert into $ select n, 9, nullif(n, 60000) from generate_series(6, 60000) n")
-    assert "row 60000 of the first copy" in pair.refusal()
-    pair.run(f"truncate $; {fill}" if truncates else "delete from $ where account = 9")
-    pair.run("""update $ set account = 2 where id = 1; insert into $ values (1, 1, 2, repeat('new', 1000));
-        update $ set account = 2 where id = 2; update $ set account = 1 where id = 2;
-        delete from $ where id = 3; update $ set id = 3 where id = 4""")
-    with pair.follow() as follower:
-        follower.until(lambda: report_of(cluster, pair.name).get("copying") is False)
-        assert table_rows(cluster, pair.name) == as_exact(NOTED, server.rows(pair.name))
-    pair.run("update $ set account = 3 where id = 5")
-    with pair.follow() as follower:
-        pair.await_equal(follower)

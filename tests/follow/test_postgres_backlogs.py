@@ -88,7 +88,6 @@ UNSEEN = {
         alter table $ drop tmp""",
     ),
 }
-# The log leaves these in doubt, and the source's rows have the answer.
 DOUBTFUL = {
     "added_filled_and_renamed": (
         PLAIN.replace("note text, other int, ", ""),
@@ -176,35 +175,51 @@ HARMLESS = {
 }
 
 
-@pytest.mark.parametrize("name", UNSEEN)
-def test_a_change_between_two_looks_stops_it(cluster: Cluster, server: Postgres, name: str) -> None:
-    pair = migrated_unwatched(cluster, server, *UNSEEN[name])
-    with pair.follow(IGNORE) as follower:
-        assert not pair.catches_up(follower)
-        assert "--copy-again" in follower.failure()
-
-
-@pytest.mark.parametrize("name", HARMLESS)
-def test_a_harmless_change_between_two_looks_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
-    pair = migrated_unwatched(cluster, server, *HARMLESS[name])
+@pytest.mark.parametrize("name", [*UNSEEN, *DOUBTFUL, *HARMLESS])
+def test_a_change_between_two_looks_is_followed(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *(UNSEEN | DOUBTFUL | HARMLESS)[name])
     with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
 
 
-@pytest.mark.parametrize("name", DOUBTFUL)
-def test_a_doubtful_change_takes_the_row_of_the_source(cluster: Cluster, server: Postgres, name: str) -> None:
-    pair = migrated_unwatched(cluster, server, *DOUBTFUL[name])
-    with pair.follow(IGNORE) as follower:
+NEEDLESS = {
+    "attached_and_filled": (
+        PARTITIONED,
+        "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
+    ),
+    "vacuum_of_short_values": (PARTITIONED.replace("text", "varchar(5)"), "vacuum (full, analyze) $"),
+    "other_column_of_partitions": (PARTITIONED, "alter table $ alter other type bigint"),
+    "other_column_and_a_default": (PLAIN, "alter table $ alter note set default 'a', alter other type bigint"),
+}
+
+
+@pytest.mark.parametrize("name", NEEDLESS)
+def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *NEEDLESS[name])
+    with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
 
 
-def test_a_doubtful_change_outlasts_a_later_bad_one(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+def test_labels_may_be_renumbered_while_they_are_used(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(
+        cluster, server, definition="create type $_label as enum ('a', 'z');" + PLAIN.replace("text", "$_label")
+    )
+    step = (
+        "insert into $ values ({0}, 1, 1, 'z'); select pg_sleep(0.02); alter type $_label add value '{0}' before 'z';"
+    )
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("".join(map(step.format, range(30))))
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_a_bad_change_after_a_migration_removes_its_row(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
     backlog = f"""{NEW_LABELS} update $ set step = 2, note = 'x'; insert into $ values (2, 2, 2, 'y');
         update $ set step = null where id < 6"""
     pair = migrated_unwatched(cluster, server, LABELS + PLAIN.replace("text", "$_label"), backlog)
     with pair.follow(f"--rejects={tmp_path / 'rejects'}") as follower:
         assert catches_up(cluster, pair.name, follower), follower.said()
-    assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 2, "x"), (2, 2, 2, "y"), (6, 1, 2, "x")]
+    assert sorted(table_rows(cluster, pair.name)) == [(6, 1, 2, "x")]
     assert len((tmp_path / "rejects").read_text().splitlines()) == 2
 
 
@@ -220,13 +235,10 @@ def test_a_later_reject_leaves_no_value_of_another_column(cluster: Cluster, serv
     pair = migrated_unwatched(cluster, server, definition, f"{swaps}; update $ set step = null")
     with pair.follow("--rejects=/dev/null") as follower:
         assert catches_up(cluster, pair.name, follower), follower.said()
-    assert [row[3] for row in table_rows(cluster, pair.name)] == [None, None]
+    assert table_rows(cluster, pair.name) == []
 
 
-IN_THE_KEY = pytest.mark.xfail(reason="no row can be looked up by a doubtful key", raises=AssertionError, strict=True)
-
-
-@pytest.mark.parametrize("key", [["account", "id"], pytest.param(["account", "id", "note"], marks=IN_THE_KEY)])
+@pytest.mark.parametrize("key", [["account", "id"], ["account", "id", "note"]])
 def test_an_older_transaction_swaps_new_labels(cluster: Cluster, server: Postgres, key: list[str]) -> None:
     schema = {**NOTED, "columns": [*NOTED["columns"][:3], {"name": "note", "type": "string"}], "primary_key": key}
     pair = Pair(cluster, server, schema, LABELS + PLAIN.replace("text", "$_label"))
@@ -237,7 +249,7 @@ def test_an_older_transaction_swaps_new_labels(cluster: Cluster, server: Postgre
     with server.transaction(SWAP_LABELS.replace("$", pair.name)):
         pair.run("insert into $ values (1, 1, 1, 'x')")
     with pair.follow() as follower:
-        assert pair.catches_up(follower) or "note" in key, follower.said()
+        assert pair.catches_up(follower), follower.said()
 
 
 def follow_with_some_columns(pair: Pair) -> AbstractContextManager[Follower]:
@@ -252,8 +264,7 @@ def test_a_role_with_some_columns_misses_no_unlogged_update(cluster: Cluster, se
     with follow_with_some_columns(pair) as follower:
         assert pair.catches_up(follower)
         pair.run(migration)
-        assert not pair.catches_up(follower)
-        assert "--copy-again" in follower.failure()
+        pair.check_copied(follower)
 
 
 def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Postgres) -> None:
@@ -264,7 +275,7 @@ def test_a_role_with_some_columns_outlasts_a_vacuum(cluster: Cluster, server: Po
         assert pair.catches_up(follower), follower.said()
 
 
-def test_rows_are_counted_rightly_beside_writes_and_kills(cluster: Cluster, server: Postgres) -> None:
+def test_copies_keep_up_with_vacuums_beside_writes_and_kills(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server, definition=f"{PARTITIONED}; {TWO_ROWS}")
     with pair.follow() as follower:
         assert pair.catches_up(follower)
@@ -274,7 +285,8 @@ def test_rows_are_counted_rightly_beside_writes_and_kills(cluster: Cluster, serv
             with server.transaction(f"insert into {pair.name} values ({n}, 1, 1)"):
                 pair.run(f"insert into $ values ({n}, 2, 1)")
                 follower.start()
-                assert pair.catches_up(follower), follower.said()
+                follower.until(lambda: "anew" in follower.said())
+            assert pair.catches_up(follower), follower.said()
         pair.run(
             "".join(
                 f"insert into $ values (20, {n}, 1); vacuum full $_next; select pg_sleep(0.01);" for n in range(100)

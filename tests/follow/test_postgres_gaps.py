@@ -1,7 +1,6 @@
 """A follower of PostgreSQL goes on only where it can prove that it has missed nothing."""
 
 import contextlib
-import shlex
 from pathlib import Path
 
 import pytest
@@ -47,8 +46,9 @@ def test_a_crash_that_shortens_the_log_holds_up_no_truncation(cluster: Cluster, 
     pair = migrated_unwatched(cluster, server, definition, "insert into $ values (2, 2, null); truncate $")
     with server.crashing_unflushed():
         server.run("select pg_logical_emit_message(false, 'unflushed', repeat('x', 1000000))")
-        assert "--rejects" in pair.refusal()
-    with pair.follow("--rejects=/dev/null") as follower:
+        with pair.follow() as follower:
+            assert pair.catches_up(follower), follower.said()
+    with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
 
 
@@ -75,11 +75,11 @@ def test_a_server_from_before_the_copy_is_refused(cluster: Cluster, server: Post
     server.restore_snapshot()
     pair.run("create table $_other as select generate_series(1, 100000)")
     with pair.follow(flag) as follower:
-        pair.check_broken(follower, "gone back to an earlier state", flag)
+        pair.check_broken(follower, "has been restarted or restored", flag)
 
 
 @pytest.mark.parametrize("runs", [True, False])
-def test_a_gap_in_the_publication_is_a_break(cluster: Cluster, server: Postgres, runs: bool) -> None:
+def test_a_gap_in_the_publication_costs_a_copy(cluster: Cluster, server: Postgres, runs: bool) -> None:
     pair = Pair(cluster, server, definition=f"{PLAIN}; create table $_other (); create publication $ for table $")
     flag = f"--publication={pair.name}"
     with pair.follow(flag) as follower:
@@ -91,40 +91,56 @@ def test_a_gap_in_the_publication_is_a_break(cluster: Cluster, server: Postgres,
         pair.run("alter publication $ drop table $; update $ set step = 2; alter publication $ add table $")
         if not runs:
             follower.start()
-        pair.check_broken(follower, "the publication", flag)
+        pair.check_copied(follower, "the publication")
 
 
 def cut_short(cluster: Cluster, server: Postgres) -> Pair:
-    pair = Pair(cluster, server)
-    pair.run("insert into $ select n, n % 100, nullif(n, 60000) from generate_series(1, 60000) n")
-    assert "row 60000 of the first copy" in pair.refusal()
+    """The table has two rows, and its source those of a second copy, whose last is bad."""
+    pair = migrated_unwatched(cluster, server, PLAIN, "vacuum full $")
+    pair.run("insert into $ select n, n % 100, nullif(n, 60000) from generate_series(10, 60000) n")
+    assert "of the copy" in pair.refusal()
     return pair
 
 
-def test_a_backup_from_within_the_copy_needs_the_log_since(
-    start_cluster: StartCluster, server: Postgres, tmp_path: Path
+@pytest.mark.parametrize("since", ["delete from $ where id = 1", "vacuum full $; delete from $ where id = 1"])
+def test_a_restored_cluster_whose_log_has_gone_copies_anew(
+    start_cluster: StartCluster, server: Postgres, tmp_path: Path, since: str
 ) -> None:
-    pair = cut_short(start_cluster(nodes=1), server)
+    pair = migrated_unwatched(start_cluster(nodes=1), server, PLAIN, "")
     pair.cluster.cli("backup", tmp_path / "backup")
-    end = server.run(f"delete from {pair.name} where id > 10; select pg_current_wal_lsn()")
+    end = server.run(f"{since.replace('$', pair.name)}; select pg_current_wal_lsn()")
     slots = f"pg_replication_slots join pg_publication_tables on pubname = slot_name and tablename = '{pair.name}'"
     with pair.follow() as follower:
+        follower.await_following()
         follower.until(lambda: server.run(f"select confirmed_flush_lsn >= '{end}' from {slots}") == "t")
     pair.cluster = start_cluster(nodes=1)
     pair.cluster.cli("restore", tmp_path / "backup")
     with pair.follow() as follower:
-        pair.check_broken(follower, "PostgreSQL's log starts at")
+        pair.check_copied(follower, "PostgreSQL")
+        pair.check_one_slot()
 
 
-def test_a_restore_to_between_two_tries_of_the_copy_is_refused(cluster: Cluster, server: Postgres) -> None:
+def test_a_restore_to_between_two_tries_of_the_copy_leaves_nothing_of_them(cluster: Cluster, server: Postgres) -> None:
     pair = cut_short(cluster, server)
     server.take_snapshot()
     pair.run("update $ set id = -id")
-    assert "of the first copy" in pair.refusal()
+    assert "of the copy" in pair.refusal()
     server.restore_snapshot()
     pair.run("delete from $ where id > 10")
     with pair.follow() as follower:
-        pair.check_broken(follower, "a second try")
+        pair.check_copied(follower)
+
+
+def test_no_migration_lets_a_restored_server_be_copied(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "")
+    server.take_snapshot()
+    pair.run("insert into $ values (2, 2, 2)")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+    server.restore_snapshot()
+    pair.run("vacuum full $; create table $_other as select generate_series(1, 100000)")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "gone back to an earlier state")
 
 
 def test_restarts_before_and_after_a_second_try_stop_nothing(cluster: Cluster, server: Postgres) -> None:
@@ -142,9 +158,11 @@ def test_a_renamed_table_stays_the_same_source(cluster: Cluster, server: Postgre
     with pair.follow() as follower:
         assert pair.catches_up(follower)
     pair.run("alter table $ rename to $_new; create view $ as table $_new; delete from $ where id = 1")
-    with pair.follow(f"--from={pair.name}_new") as follower:
-        assert pair.catches_up(follower)
-        assert "Copying" not in follower.said()
+    for flags in [], [f"--from={pair.name}_new"]:
+        with pair.follow(*flags) as follower:
+            pair.run("update $ set step = step + 1")
+            assert pair.catches_up(follower), follower.said()
+            assert "Copying" not in follower.said()
     assert "is followed already" in pair.refusal(f"--from={pair.name}_new", "--source=second")
 
 
@@ -173,33 +191,6 @@ def test_the_lag_counts_a_backlog_of_other_tables(cluster: Cluster, server: Post
     pair.run("insert into $_other select generate_series(1, 2000000); insert into $ values (1, 1, 1)")
     with pair.follow() as follower:
         assert pair.catches_up(follower)
-
-
-def test_an_ended_source_needs_a_new_copy(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1), (2, 2, 2)")
-    with pair.follow() as follower:
-        assert pair.catches_up(follower)
-    cluster.cli("follow", pair.name, server.url, "--end")
-    pair.run("delete from $ where id = 1")
-    with pair.follow() as follower:
-        pair.check_broken(follower, "an ended source")
-    assert "ended:" not in cluster.cli("source", "list", pair.name).stdout
-    cluster.cli("follow", pair.name, server.url, "--end")
-    cluster.cli(*shlex.split(pair.refusal().split("run: tallyhost")[1]))
-    with pair.follow() as follower:
-        assert pair.catches_up(follower)
-
-
-def test_an_ended_source_is_copied_again_under_a_new_name(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{PLAIN}; insert into $ values (1, 1, 1), (2, 2, 2)")
-    with pair.follow() as follower:
-        assert pair.catches_up(follower)
-    cluster.cli("follow", pair.name, server.url, "--end")
-    pair.run("alter table $ rename to $_new; create view $ as table $_new; delete from $ where id = 1")
-    flag = f"--from={pair.name}_new"
-    with pair.follow(flag) as follower:
-        pair.check_broken(follower, "an ended source", flag)
-    assert "ended:" not in cluster.cli("source", "list", pair.name).stdout
 
 
 def test_a_source_that_waits_for_its_slot_is_copying(cluster: Cluster, server: Postgres) -> None:

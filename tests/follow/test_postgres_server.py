@@ -116,14 +116,14 @@ def test_a_migration_meets_no_deadlock_with_a_look(cluster: Cluster, server: Pos
         assert pair.catches_up(follower), follower.said()
 
 
-def test_a_migration_meets_no_deadlock_with_the_read_of_a_row(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{PARTITIONED}; alter table $ alter note set storage external")
-    pair.run("insert into $ select 50, n, 1, repeat('x', 3000) from generate_series(1, 4000) n")
-    await_a_read = """do 'begin for n in 1..10000 loop perform pg_stat_clear_snapshot(), pg_sleep(0.001);
-        exit when exists (select from pg_stat_activity where query ~ ''COPY .* account = .-'' and
-        pid <> pg_backend_pid()); end loop; end'"""
+def test_a_new_partition_without_a_primary_key_can_be_updated(cluster: Cluster, server: Postgres) -> None:
+    definition = """create table $ (id int unique, account int, step int, note text) partition by range (id);
+        alter table $ replica identity full"""
+    pair = Pair(cluster, server, definition=definition)
+    fix = pair.refusal().split("Run: ")[1]
+    pair.run("create table $_1 partition of $ for values from (0) to (5); insert into $ values (1, 1, 1)")
+    pair.run(f"update $ set step = 2; {fix}")
     with pair.follow() as follower:
         follower.await_following()
-        pair.run(f"""update $ set account = -account; {await_a_read};
-            begin; lock $_next; select pg_sleep(2); alter table $ add more int; commit""")
+        pair.run("create table $_2 partition of $ default; insert into $ values (6, 1, 1); update $ set step = 3")
         assert pair.catches_up(follower), follower.said()

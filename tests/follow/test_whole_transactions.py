@@ -44,16 +44,16 @@ def test_a_row_leaves_with_the_rest_of_its_transaction(cluster: Cluster, server:
     assert {total for _, total in seen_during(pair, change, 80)} == {81}
 
 
-@pytest.mark.xfail(reason="neither partition can be the first", raises=AssertionError, strict=False)
 def test_rows_that_trade_partitions_leave_with_their_transaction(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server)
     pair.run("insert into $ values (1, 1, 1), (2, 2, 1)")
     assert seen_during(pair, "update $ set account = 3 - account", 80) == {(1, 1)}
 
 
-@pytest.mark.xfail(reason="each unchanged long text counts as 4 KiB of a batch", raises=AssertionError, strict=False)
 def test_unchanged_long_texts_split_no_transaction(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server, definition=f"{PLAIN}; alter table $ alter note set storage external")
+    pair = Pair(
+        cluster, server, definition=f"{PLAIN}; alter table $ alter note set storage external, replica identity full"
+    )
     pair.run("insert into $ select n, greatest(n - 1, 1), 1, repeat('x', 3000) from generate_series(1, 2000) n")
     change = """update $ set step = step - 1 where id = 1; update $ set step = step + 1 where id > 2;
         update $ set step = step + 1 where id = 2"""
@@ -71,3 +71,10 @@ def test_a_bad_record_stops_it_before_its_transaction(cluster: Cluster, server: 
     with pair.follow("--rejects", tmp_path / "rejects") as follower:
         follower.until(lambda: stored(cluster, pair.name) == [(1, 1, 0), (6, 1, 2)])
     assert len(rejects_in(tmp_path / "rejects")) == 1
+
+
+def test_no_read_sees_half_of_a_transaction_that_outgrows_a_batch(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{PLAIN}; {TWO_ROWS}")
+    pair.run("insert into $ select n, n, 1 from generate_series(10, 90000) n")
+    change = TRANSFER.replace(";", "; update $ set step = step + 1 where account > 1;")
+    assert seen_during(pair, change, 3) == {(2, 2)}
