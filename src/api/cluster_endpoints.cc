@@ -7,6 +7,7 @@
 #include "archive/archiver.h"
 #include "catalog/upgrade.h"
 #include "cluster/status/diagnosis.h"
+#include "deploy/guest_level.h"
 #include "deploy/service_problems.h"
 #include "ingest/formats/timestamps.h"
 
@@ -174,22 +175,32 @@ Result<> accept_time(ApiParts& parts, Exchange& exchange) {
   return change_catalog(parts, exchange, AcceptTime{time_us.get<std::int64_t>()});
 }
 
+namespace {
+
 // The catalog knows only which program each node last joined with. One that is down may be getting the old one back.
+Result<> check_may_finish(const ApiParts& parts, const ClusterReport& report) {
+  const Catalog& catalog = *parts.cluster.catalog();
+  std::vector<NodeId> silent;
+  for (const NodeReport& node : report.nodes) {
+    const NodeInfo* info = catalog.find(node.id);
+    if (info != nullptr && !dismissed(info->state) && !(node.reachable && node.joined)) silent.push_back(node.id);
+  }
+  if (silent.empty()) return deploy::check_live_services(catalog, parts.deployer.artifacts(), coming_level(catalog));
+  return fail(Code::conflict, "nodes_silent",
+              "the nodes [{}] have not said which release they run; start them, or drain them first",
+              fmt::join(silent, ", "));
+}
+
+}  // namespace
+
 Result<> finish_upgrade(ApiParts& parts, Exchange& exchange) {
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  parts.cluster.report([&cluster = parts.cluster, origin = std::move(origin),
+  parts.cluster.report([&parts, origin = std::move(origin),
                         done = exchange.answer<Unheard>(render_unheard)](const ClusterReport& report) mutable {
-    const Catalog& catalog = *cluster.catalog();
-    std::vector<NodeId> silent;
-    for (const NodeReport& node : report.nodes) {
-      const NodeInfo* info = catalog.find(node.id);
-      if (info != nullptr && !dismissed(info->state) && !(node.reachable && node.joined)) silent.push_back(node.id);
-    }
-    const bool is_repeat = origin.key && catalog.find(*origin.key) != nullptr;
-    if (silent.empty() || is_repeat) return cluster.change(FinishUpgrade(), std::move(done), std::move(origin));
-    done(fail(Code::conflict, "nodes_silent",
-              "the nodes [{}] have not said which release they run; start them, or drain them first",
-              fmt::join(silent, ", ")));
+    const bool is_repeat = origin.key && parts.cluster.catalog()->find(*origin.key) != nullptr;
+    const Result<> may_finish = is_repeat ? Result<>() : check_may_finish(parts, report);
+    if (!may_finish) return done(std::unexpected(may_finish.error()));
+    parts.cluster.change(FinishUpgrade(), std::move(done), std::move(origin));
   });
   return {};
 }

@@ -15,7 +15,7 @@ Json describe(const ServiceVersion& version) {
           {"deployed_us", version.deployed_us}};
 }
 
-// Null for a route that does not name its stage, as those built with earlier SDKs, unless all stages are alike.
+// Null for a route that does not name its stage, unless all stages are alike.
 Json reuses_partials(const abi::Manifest& manifest, const abi::Route& route) {
   std::set<bool> answers;
   for (const abi::Stage& stage : manifest.stages) {
@@ -77,9 +77,7 @@ Result<> get_service(ApiParts& /*parts*/, Exchange& exchange) {
 Result<> put_service(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   Deployment deployment = TH_TRY(deployment_by(parts, exchange));
-  deployment.accepts_earlier_sdk = exchange.query == "earlier_sdk=accept";
-  if (!exchange.query.empty() && !deployment.accepts_earlier_sdk)
-    return fail(Code::bad_request, "bad_query", "a deploy takes no query but earlier_sdk=accept");
+  if (!exchange.query.empty()) return fail(Code::bad_request, "bad_query", "a deploy takes no query");
   deployment.wasm = std::move(exchange.request.body);
   parts.deployer.deploy(std::move(deployment), exchange.answer<ServiceVersion>(render_version));
   return {};

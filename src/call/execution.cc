@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "catalog/restore.h"
 #include "catalog/staging.h"
+#include "deploy/guest_level.h"
 #include "partial/tallies.h"
 #include "query/query.h"
 
@@ -94,8 +95,7 @@ void Execution::run_handler() {
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key, &handled.looked_at);
     if (handled.stored && !*handled.stored) {
-      handled.next = bind(scope_.is_query ? prepare_query()
-                                          : scope_.program->handle(scope_.route, setup_.call.request.request, allowed));
+      handled.next = bind(scope_.is_query ? prepare_query() : ask_handler(allowed));
     }
     return handled;
   };
@@ -105,6 +105,12 @@ void Execution::run_handler() {
     key_free_at_ = handled.looked_at;
     follow(std::move(handled.next));
   });
+}
+
+// An answer that is stored under a key is given again, whichever SDK made it.
+Result<abi::Decision> Execution::ask_handler(const Allowance& allowed) const {
+  TH_TRY(deploy::check_sdk(*scope_.program, scope_.catalog->level, Code::failed));
+  return scope_.program->handle(scope_.route, setup_.call.request.request, allowed);
 }
 
 // While the handler runs, the loop thread does not look at the scope's version or program.

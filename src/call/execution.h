@@ -70,6 +70,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void begin(std::string route, std::uint32_t number, const abi::Budget& asked);
   void run_handler();
   Result<abi::Decision> prepare_query();
+  Result<abi::Decision> ask_handler(const Allowance& allowed) const;
   void replay();
   Allowance allowance() const;
   Result<Next> bind(Result<abi::Decision> decided) const;

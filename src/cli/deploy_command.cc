@@ -15,15 +15,13 @@ struct DeployOptions {
   ClientOptions client;
   std::string file;
   std::string name;
-  bool accepts_earlier_sdk = false;
 };
 
 Result<> deploy(const DeployOptions& options) {
   const std::string name = options.name.empty() ? std::filesystem::path(options.file).stem().string() : options.name;
   Bytes wasm = TH_TRY(read_local_file(options.file));
   Client client = TH_TRY(Client::open(options.client));
-  const std::string target =
-      "/v1/services/" + url_escape(name) + (options.accepts_earlier_sdk ? "?earlier_sdk=accept" : "");
+  const std::string target = "/v1/services/" + url_escape(name);
   const HttpResponse response = TH_TRY(client.send_retrying(
       {"PUT", target, {{"content-type", "application/wasm"}}, std::move(wasm)}, kPatience, kSilence));
   const auto version = nlohmann::json::parse(response.body);
@@ -40,8 +38,6 @@ void add_deploy_command(CLI::App& app) {
   command.add_option("FILE", options->file, "The service's .wasm")->required();
   command.add_option("--name", options->name, "The service's name (default: the file's, without .wasm)")
       ->check(not_empty());
-  command.add_flag("--accept-earlier-sdk", options->accepts_earlier_sdk,
-                   "Deploy a module of an earlier SDK, with the wrong answers of that SDK");
   add_client_options(command, options->client);
   on_run(command, [options] { return deploy(*options); });
 }

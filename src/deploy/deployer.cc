@@ -49,7 +49,6 @@ struct Deployer::Job {
   std::vector<std::string> grantable_tables;
   std::optional<RestoreVersion> restored;
   ChangeOrigin origin;
-  bool accepts_earlier_sdk = false;
   std::uint64_t catalog_version = 0;  // When the job began.
   bool slow = false;
   std::optional<ServiceVersion> rolls_back_to;
@@ -92,7 +91,6 @@ Deployer::JobPtr Deployer::admit(Deployment deployment, Done<ServiceVersion> don
                                    .grantable_tables = std::move(deployment.grantable_tables),
                                    .restored = std::move(deployment.restored),
                                    .origin = std::move(deployment.origin),
-                                   .accepts_earlier_sdk = deployment.accepts_earlier_sdk,
                                    .catalog_version = cluster_.catalog()->version,
                                    .done = std::move(done),
                                    .version = {.deployed_by = std::move(deployment.principal)},
@@ -213,22 +211,15 @@ void Deployer::load(const JobPtr& job, Blob native, Done<> done) {
       });
 }
 
-// A restore or a rollback brings back what was accepted once. Until an upgrade is finished, the earlier release is
-// still the one that builds services.
-Result<> Deployer::check_sdk(const Job& job) const {
-  if (!job.program->needs_rebuild() || job.accepts_earlier_sdk || job.restored || job.rolls_back_to ||
-      env_.level < env_.release.newest)
-    return {};
-  return fail(Code::bad_request, "needs_rebuild",
-              "the module was built with an earlier SDK, and keeps its wrong answers, which the changelog lists; run "
-              "tallyhost build again, or deploy it with --accept-earlier-sdk (over HTTP, ?earlier_sdk=accept)");
+// A restore brings back a service of an earlier SDK too, with its grants and history, though it answers no call.
+Result<> Deployer::check_guest(const Job& job) const {
+  TH_TRY(deploy::check_guest_abi(job.program->manifest().abi_version, env_.level));
+  return job.restored ? Result<>() : deploy::check_sdk(*job.program, env_.level, Code::bad_request);
 }
 
 void Deployer::store(const JobPtr& job) {
-  if (const Result<> is_fit = check_sdk(*job); !is_fit) return finish(job, std::unexpected(is_fit.error()));
+  if (const Result<> runs = check_guest(*job); !runs) return finish(job, std::unexpected(runs.error()));
   const Catalog& catalog = *cluster_.catalog();
-  if (const Result<> runs = deploy::check_guest_abi(job->program->manifest().abi_version, env_.level); !runs)
-    return finish(job, std::unexpected(runs.error()));
   auto tables = job->restored ? job->restored->version.tables
                               : deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables,
                                                        env_.limits.budget_ceiling);
@@ -264,6 +255,8 @@ void Deployer::warm(const JobPtr& job) {
 }
 
 void Deployer::activate(const JobPtr& job) {
+  // An upgrade may have been finished meanwhile.
+  if (const Result<> runs = check_guest(*job); !runs) return finish(job, std::unexpected(runs.error()));
   if (env_.loop.now() - job->storing_began > env_.limits.unlisted_artifact_life / 2) {
     return finish(job, fail(Code::unavailable, "stalled", "the deploy stalled for so long that its files may be gone"));
   }

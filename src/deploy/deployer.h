@@ -15,7 +15,6 @@ struct Deployment {
   // From a backup: it keeps its number, grants and history, and goes live with the rest of the restore.
   std::optional<RestoreVersion> restored;
   ChangeOrigin origin;
-  bool accepts_earlier_sdk = false;
 };
 
 // Compiles once, checks the manifest against the tables, stores the artifact on a majority of the catalog's replicas,
@@ -38,7 +37,7 @@ class Deployer {
 
   JobPtr admit(Deployment deployment, Done<ServiceVersion> done);
   bool needs_rebuild(const std::string& name) const;
-  Result<> check_sdk(const Job& job) const;
+  Result<> check_guest(const Job& job) const;
   template <class T>
   Done<T> step(JobPtr job, Fn<void(const JobPtr&, T)> next);
   Done<> step(JobPtr job, Fn<void(const JobPtr&)> next);

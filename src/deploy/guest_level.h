@@ -1,19 +1,23 @@
 #pragma once
 
-#include "base/level.h"
-#include "tallyhost/abi/messages.h"
+#include "catalog/catalog.h"
+#include "sandbox/program.h"
+
+// Which modules a cluster runs at each level.
+namespace th {
+class Artifacts;
+}
 
 namespace th::deploy {
 
-// The newest guest ABI of each level, from the first. Later levels that are not listed have added none.
-inline constexpr std::array kGuestAbiOfLevel{4U};
-static_assert(kGuestAbiOfLevel.back() == abi::kVersion, "a new guest ABI needs a new level");
-
 // A service must still run if the old program is put back.
-inline Result<> check_guest_abi(std::uint32_t version, Level level) {
-  if (version <= kGuestAbiOfLevel.at(std::min<std::size_t>(level, kGuestAbiOfLevel.size()) - 1)) return {};
-  return fail(Code::conflict, "upgrade_unfinished",
-              "the service was built with a newer SDK than the old release runs; run `tallyhost upgrade finish` first");
-}
+Result<> check_guest_abi(std::uint32_t version, Level level);
+
+// Refuses a module of an earlier SDK, which keeps that SDK's wrong answers. It serves for as long as the old program
+// may be put back, so that an upgrade stops no service.
+Result<> check_sdk(const Program& program, Level level, Code refusal);
+
+// Refuses to go to a level at which a live service would stop, or might.
+Result<> check_live_services(const Catalog& catalog, const Artifacts& artifacts, Level level);
 
 }  // namespace th::deploy

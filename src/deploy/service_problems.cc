@@ -1,34 +1,17 @@
 #include "deploy/service_problems.h"
 
-#include "deploy/manifest_check.h"
+#include "deploy/guest_level.h"
 
 namespace th::deploy {
 namespace {
 
-void diagnose_stages(const std::string& service, const abi::Manifest& manifest, std::vector<Problem>& problems) {
-  std::vector<std::string_view> refused;
-  std::vector<std::string_view> marked;
-  for (const abi::Stage& stage : manifest.stages) {
-    if (!check_iterable_inputs(manifest, stage)) {
-      refused.push_back(stage.name);
-    } else if (stage.shape == abi::Shape::partition && (stage.additive || stage.combine)) {
-      marked.push_back(stage.name);
-    }
-  }
-  if (!refused.empty()) {
-    problems.push_back(
-        {"warning",
-         fmt::format("Service {} has stages that loop over two inputs, and are refused until it is rebuilt: {}",
-                     service, fmt::join(refused, ", ")),
-         "Write key() or a row() for each table in place of partition(), run tallyhost build, and deploy it."});
-  }
-  if (!marked.empty()) {
-    problems.push_back({"warning",
-                        fmt::format("Service {} has stages that set additive or combine, and now run plainly: {}",
-                                    service, fmt::join(marked, ", ")),
-                        "Each call reads its whole window, which is right but slow. Write row() in place of "
-                        "partition(), run tallyhost build, and deploy it."});
-  }
+Problem earlier_sdk(const std::string& service, const Program& program, Level level) {
+  const std::string what = fmt::format("Service {} was built with an earlier SDK, and must be rebuilt", service);
+  const std::string remedy = "Run this release's tallyhost build on its source, and deploy it.";
+  if (!check_sdk(program, level, Code::failed)) return {"warning", what, "Its calls are refused. " + remedy};
+  return {
+      "warning", what,
+      "It keeps that SDK's wrong answers, which the changelog lists, and the upgrade cannot be finished. " + remedy};
 }
 
 }  // namespace
@@ -39,11 +22,8 @@ std::vector<Problem> diagnose_services(const Catalog& catalog, const Artifacts& 
     if (service.versions.empty()) continue;
     const Digest& native = service.versions.back().native;
     const auto program = artifacts.find(native);
-    if (program) diagnose_stages(name, program->manifest(), problems);
     if (program && program->needs_rebuild()) {
-      problems.push_back({"warning", fmt::format("Service {} was built with an earlier SDK, and must be rebuilt", name),
-                          "It keeps that SDK's wrong answers, which the changelog lists. Run tallyhost build on its "
-                          "source, and deploy it."});
+      problems.push_back(earlier_sdk(name, *program, catalog.level));
     } else if (const std::optional<Error> failure = artifacts.failure(native)) {
       problems.push_back({"warning", fmt::format("This node cannot load service {}: {}", name, failure->detail),
                           "It tries again by itself. If this lasts, deploy the service again."});
