@@ -8,8 +8,9 @@
 namespace th::query {
 
 // A table `t` with a column of each type, a to g, in which only `a` is never null.
-inline Catalog test_catalog() {
+inline Catalog test_catalog(Level level = this_release().newest) {
   Catalog catalog;
+  catalog.level = level;
   Schema& schema = catalog.tables["t"].schema;
   schema = {.partition_by = ColumnId(1), .order_by = ColumnId(5), .primary_key = {ColumnId(1)}};
   using enum ColumnType;
@@ -25,12 +26,11 @@ inline Catalog test_catalog() {
   return catalog;
 }
 
-inline Result<Prepared> prepare_sql(const std::string& sql) {
-  static const auto* const catalog = new Catalog(test_catalog());
+inline Result<Prepared> prepare_sql(const std::string& sql, Level level = this_release().newest) {
   const nlohmann::json body{{"sql", sql}};
   return prepare({.body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
                   .caller = spell_readable({.admin = true})},
-                 *catalog);
+                 test_catalog(level));
 }
 
 // One partition whose chunks each have the same five rows, with values at the ends of their types.

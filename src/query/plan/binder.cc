@@ -338,7 +338,7 @@ class Binder {
     TermId term = given == 0 ? one : TH_TRY(storable(args[0]));
     const bool adds = call.name == "sum" || call.name == "avg";
     if (adds) term = TH_TRY(terms_.number(term, call.name));
-    if (adds && call.distinct && terms_.type(term).kind == Kind::real) return unsupported("a sum of distinct floats");
+    if (adds && call.distinct && terms_.type(term).is_float()) return unsupported("a sum of distinct floats");
     TermId counted = call.distinct || terms_[term].nullable ? term : one;
     if (call.filtered) {
       const TermId null = TH_TRY(terms_.null());
@@ -350,11 +350,24 @@ class Binder {
     // Hosts have minimums and maximums only of integers.
     if (!adds)
       return aggregate({call.name == "min" ? Fold::min : Fold::max, term, terms_.type(term).kind == Kind::text});
-    const TermId sum = TH_TRY(aggregate({Fold::sum, term, call.distinct}));
+    const TermId sum = TH_TRY(sum_of(term, call.distinct));
     const TermId value = call.name == "sum" ? sum : TH_TRY(terms_.arithmetic('/', sum, TH_TRY(count())));
     if (sum_of_none == OfNone::zero || !may_lack_values(term)) return value;
     const TermId has_values = TH_TRY(terms_.compare(">=", TH_TRY(count()), one));
     return terms_.choose(has_values, value, TH_TRY(terms_.null()));
+  }
+
+  // Quotients add up as floats, unless they are rounded. Then their units do, which floats hold exactly, and a division
+  // by zero still shows in the sum.
+  Result<TermId> sum_of(TermId term, bool distinct) {
+    if (terms_.type(term).kind != Kind::quotient) return aggregate({Fold::sum, term, distinct});
+    const std::optional<int> decimals = terms_.facts(term).decimals;
+    if (!decimals) return aggregate({Fold::sum, TH_TRY(terms_.only_float(term))});
+    const TermId unit = TH_TRY(terms_.integer(power_of_ten(*decimals)));
+    const TermId units = TH_TRY(aggregate({Fold::sum, TH_TRY(terms_.arithmetic('*', term, unit))}));
+    const TermId is_whole = TH_TRY(terms_.within(units, ordered(-0x1p53), ordered(0x1p53)));
+    const TermId exact = TH_TRY(terms_.choose(is_whole, TH_TRY(terms_.to_exact(units, 0)), units));
+    return terms_.arithmetic('/', exact, unit);
   }
 
   bool may_lack_values(TermId term) const { return terms_[term].nullable || bound_.keys.empty(); }
@@ -367,7 +380,8 @@ class Binder {
     return terms_.add({.op = Op::aggregate,
                        .type = wanted.fold == Fold::count ? Type() : terms_.type(wanted.term),
                        .nullable = wanted.fold > Fold::sum && may_lack_values(wanted.term),
-                       .low = {std::ranges::find(all, wanted) - all.begin()}});
+                       .low = {std::ranges::find(all, wanted) - all.begin()},
+                       .high = {wanted.fold == Fold::count && !may_lack_values(wanted.term) ? 1 : 0}});
   }
 
   Result<Constant> literal_at(const Syntax& value) {

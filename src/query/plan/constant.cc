@@ -84,8 +84,8 @@ Result<Constant> read_interval(const std::string& text) {
 }  // namespace
 
 std::string_view name_of(Type type) {
-  constexpr std::array kNames{"a decimal", "a float", "a boolean",   "a string",
-                              "a time",    "a date",  "an interval", "NULL"};
+  constexpr std::array kNames{"a decimal", "a float",     "a boolean", "a string",  "a time",
+                              "a date",    "an interval", "NULL",      "a quotient"};
   return type == Type() ? "an integer" : kNames.at(std::to_underlying(type.kind));
 }
 
@@ -102,7 +102,7 @@ Result<Constant> read_as(Constant constant, Kind kind) {
   if (constant.type.kind != Kind::text || !constant.value || kind == Kind::text || kind == Kind::unknown)
     return constant;
   if (kind == Kind::real) return read_real(constant.text);
-  if (kind == Kind::exact) return read_number(constant.text);
+  if (Type{kind}.is_number()) return read_number(constant.text);
   if (Type{kind}.is_time()) return read_time(constant.text, kind);
   if (kind == Kind::interval) return read_interval(constant.text);
   bool truth = false;

@@ -66,7 +66,7 @@ Result<TermId> extract(Terms& terms, const std::string& unit, TermId time) {
 // Nulls are left out.
 Result<TermId> extreme(Terms& terms, std::string sign, TermId a, TermId b) {
   // The first of equals wins, which shows only in the zeros of floats.
-  if (terms.type(a).kind == Kind::real || terms.type(b).kind == Kind::real) sign += '=';
+  if (terms.type(a).is_float() || terms.type(b).is_float()) sign += '=';
   const TermId beats = TH_TRY(terms.compare(sign, a, b));
   return terms.choose(TH_TRY(terms.join(Op::any, beats, TH_TRY(terms.is_null(b)))), a, b);
 }
@@ -74,7 +74,7 @@ Result<TermId> extreme(Terms& terms, std::string sign, TermId a, TermId b) {
 Result<TermId> abs(Terms& terms, TermId number) {
   const TermId zero = TH_TRY(terms.integer(0));
   // A float's zero may be negative.
-  const TermId is_negative = TH_TRY(terms.compare(terms.type(number).kind == Kind::real ? "<=" : "<", number, zero));
+  const TermId is_negative = TH_TRY(terms.compare(terms.type(number).is_float() ? "<=" : "<", number, zero));
   return terms.choose(is_negative, TH_TRY(terms.arithmetic('-', zero, number)), number);
 }
 
@@ -93,9 +93,7 @@ Result<TermId> cast_to_exact(Terms& terms, TermId id, std::optional<std::int64_t
   }
   id = TH_TRY(terms.number(id, "a cast to a number"));
   if (terms.type(id).kind == Kind::real) return unsupported("a cast of a float to an integer or a decimal");
-  if (!scale) return id;
-  id = TH_TRY(terms.round(id, Rounding::nearest, static_cast<int>(*scale)));
-  return terms.convert(id, {Kind::exact, static_cast<std::uint8_t>(*scale)}, "a cast");
+  return scale ? terms.to_exact(id, static_cast<int>(*scale)) : id;
 }
 
 }  // namespace

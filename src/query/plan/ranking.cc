@@ -32,7 +32,7 @@ class Finder {
     const Term& term = terms_[id];
     if (term.op != Op::aggregate) return std::nullopt;
     const Bound::Aggregate& aggregate = bound_.aggregates[term.low.low];
-    if (aggregate.distinct || (aggregate.fold == Fold::sum && term.type.kind == Kind::real)) return std::nullopt;
+    if (aggregate.distinct || (aggregate.fold == Fold::sum && term.type.is_float())) return std::nullopt;
     return static_cast<std::uint32_t>(term.low.low);
   }
 
@@ -75,6 +75,8 @@ class Finder {
     // Hosts put a group without a score last.
     if (sort.nulls_first && terms_[sort.term].nullable) return false;
     ordering_.ascending = !sort.descending;
+    if (const Term& cast = terms_[sort.term]; cast.op == Op::to_real && terms_.type(cast.args[0]).is_float())
+      sort.term = cast.args[0];
     if (const std::optional<std::uint32_t> column = column_of(unscaled(sort.term))) {
       ordering_.first = ordering_.second = *column;
       return true;

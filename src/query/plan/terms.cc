@@ -11,8 +11,9 @@ using abi::Wide;
 
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
-constexpr Level kLevelOfSignedZeros = 2;
-constexpr Level kLevelOfNearestReals = 2;
+constexpr Type kQuotient{Kind::quotient};
+// Before it, a quotient is only its float, as hosts of the release before compute it.
+constexpr Level kLevelOfQuotients = 3;
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
 
@@ -59,18 +60,16 @@ std::optional<Constant> Terms::constant_at(TermId id) const {
 
 Result<TermId> Terms::add(Term term) {
   const auto is_nullable = [this](TermId arg) { return terms_[arg].nullable; };
-  const auto is_constant = [this](TermId arg) { return terms_[arg].op == Op::constant || terms_[arg].op == Op::null; };
   if (std::ranges::any_of(term.args, [this](TermId arg) { return type(arg).kind == Kind::interval; }))
     return unsupported("an interval that is not added to a time");
   const bool survives_first = term.op == Op::is_null || term.op == Op::coalesce || term.op == Op::choose;
   term.nullable |= std::ranges::any_of(std::span(term.args).subspan(survives_first ? 1 : 0), is_nullable);
-  if (!term.args.empty() && std::ranges::all_of(term.args, is_constant)) term = TH_TRY(fold(std::move(term)));
-  // A host of an earlier level would take kNegativeZero for the least of all floats.
-  if (term.op == Op::constant && level_ < kLevelOfSignedZeros)
-    term.low = Wide::of(comparable(term.low.value(), term.type));
+  if (!term.args.empty() && term.type != kQuotient && facts_of(term, terms_, facts_).is_fixed)
+    term = TH_TRY(fold(std::move(term)));
   if (const auto found = std::ranges::find(terms_, term); found != terms_.end())
     return static_cast<TermId>(found - terms_.begin());
   if (terms_.size() == kMostTerms) return bad_sql("it is too long: it may have {} different terms", kMostTerms);
+  facts_.push_back(facts_of(term, terms_, facts_));
   terms_.push_back(std::move(term));
   return static_cast<TermId>(terms_.size() - 1);
 }
@@ -123,11 +122,8 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
   const Type from = this->type(id);
   if (from == type) return id;
   if (from.kind == Kind::unknown) return constant({type});
-  if (from.kind == Kind::exact && type == kReal) {
-    // All hosts must make the same float of one value. A constant is converted here.
-    const bool is_nearest = level_ >= kLevelOfNearestReals || terms_[id].op == Op::constant;
-    return add({.op = Op::to_real, .type = type, .args = {id}, .low = {is_nearest ? 1 : 0}});
-  }
+  if (type.is_float() && (from.kind == Kind::exact || from == kQuotient))
+    return add({.op = Op::to_real, .type = type, .args = {id}, .low = {1}});
   const bool rescales = from.kind == Kind::exact && type.kind == Kind::exact && from.scale < type.scale;
   if (!rescales && (from.kind != Kind::date || type.kind != Kind::time))
     return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));
@@ -153,7 +149,9 @@ Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_v
   const Type other = type(b);
   Type common = one.kind == Kind::unknown ? other : one;
   if (one.is_number() && other.is_number()) {
-    common = one == kReal || other == kReal ? kReal : Type{Kind::exact, std::max(one.scale, other.scale)};
+    common = one == kReal || other == kReal           ? kReal
+             : one == kQuotient || other == kQuotient ? kQuotient
+                                                      : Type{Kind::exact, std::max(one.scale, other.scale)};
   } else if (one.is_time() && other.is_time()) {
     common = one == other ? one : Type{Kind::time};
   } else if (one != other && one.kind != Kind::unknown && other.kind != Kind::unknown) {
@@ -171,11 +169,8 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   a = TH_TRY(number(a, what));
   b = TH_TRY(number(b, what));
   if (type(a).kind == Kind::exact && type(b).kind == Kind::exact && (sign == '*' || sign == '/')) {
-    if (sign == '/') {
-      const bool is_nearest =
-          level_ >= kLevelOfNearestReals || (terms_[a].op == Op::constant && terms_[b].op == Op::constant);
-      return add({.op = Op::divide, .type = kReal, .args = {a, b}, .low = {is_nearest ? 1 : 0}});
-    }
+    const Type quotient = level_ >= kLevelOfQuotients ? kQuotient : kReal;
+    if (sign == '/') return add({.op = Op::divide, .type = quotient, .args = {a, b}, .low = {1}});
     const int scale = type(a).scale + type(b).scale;
     if (scale > kMostDigits) return bad_sql("a product may have {} digits after the point", kMostDigits);
     return add({.op = Op::multiply, .type = {Kind::exact, static_cast<std::uint8_t>(scale)}, .args = {a, b}});
@@ -183,13 +178,13 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   std::tie(a, b) = TH_TRY(unify(a, b, what));
   const auto op = static_cast<Op>(std::to_underlying(Op::add) + std::string_view("+-*/%").find(sign));
   const bool is_never_zero = terms_[b].op == Op::constant && comparable(terms_[b].low.value(), type(b)) != 0;
-  const Wide heeds_sign{op == Op::divide && level_ >= kLevelOfSignedZeros && !is_never_zero ? 1 : 0};
+  const Wide heeds_sign{op == Op::divide && !is_never_zero ? 1 : 0};
   return add({op, type(a), /*nullable=*/op == Op::remainder && !is_never_zero, {a, b}, heeds_sign});
 }
 
 // Unlike 0 - x, it turns the sign of a float's zero.
 Result<TermId> Terms::opposite(TermId id) {
-  return type(id) == kReal ? arithmetic('*', TH_TRY(integer(-1)), id) : arithmetic('-', TH_TRY(integer(0)), id);
+  return type(id).is_float() ? arithmetic('*', TH_TRY(integer(-1)), id) : arithmetic('-', TH_TRY(integer(0)), id);
 }
 
 Result<TermId> Terms::shift(TermId time, TermId interval, int sign) {
@@ -209,10 +204,25 @@ Result<TermId> Terms::shift(TermId time, TermId interval, int sign) {
 }
 
 Result<TermId> Terms::round(TermId id, Rounding rounding, int digits) {
-  Type rounded = type(id);
-  if (rounded.kind == Kind::exact && rounded.scale <= digits) return id;
-  if (rounded.kind == Kind::exact) rounded.scale = static_cast<std::uint8_t>(digits);
-  return add({.op = Op::round, .type = rounded, .args = {id}, .low = {std::to_underlying(rounding)}, .high = {digits}});
+  if (type(id).kind == Kind::exact && type(id).scale <= digits) return id;
+  const Type exact{Kind::exact, static_cast<std::uint8_t>(digits)};
+  return round_to(facts_[id].is_finite && type(id) != kReal ? exact : type(id), id, rounding, digits);
+}
+
+Result<TermId> Terms::only_float(TermId id) {
+  const Term& term = terms_[id];
+  if (term.op != Op::divide || type(term.args[0]).kind != Kind::exact) return convert(id, kReal, "a sum");
+  return add({.op = Op::divide, .type = kReal, .args = term.args, .low = term.low});
+}
+
+Result<TermId> Terms::to_exact(TermId id, int scale) {
+  const Type exact{Kind::exact, static_cast<std::uint8_t>(scale)};
+  if (type(id) == kQuotient) return round_to(exact, id, Rounding::nearest, scale);
+  return convert(TH_TRY(round(id, Rounding::nearest, scale)), exact, "a cast");
+}
+
+Result<TermId> Terms::round_to(Type type, TermId id, Rounding rounding, int digits) {
+  return add({.op = Op::round, .type = type, .args = {id}, .low = {std::to_underlying(rounding)}, .high = {digits}});
 }
 
 Result<TermId> Terms::within(TermId id, Int128 low, Int128 high) {
@@ -222,6 +232,8 @@ Result<TermId> Terms::within(TermId id, Int128 low, Int128 high) {
 Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
   if (sign == "<>") return negate(TH_TRY(compare("=", a, b)));
   if (sign == "<=" || sign == ">=") return negate(TH_TRY(compare(sign == "<=" ? ">" : "<", a, b)));
+  // So that a scan can apply `score > 1 / 3`.
+  if (type(a).is_float() && type(b).is_float()) std::tie(a, b) = TH_TRY(unify(a, b, "a comparison"));
   const bool is_flipped = constant_at(a) && !constant_at(b);
   if (is_flipped) std::swap(a, b);
   const bool is_less = (sign == "<") != is_flipped;

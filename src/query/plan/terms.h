@@ -4,12 +4,13 @@
 
 #include "base/level.h"
 #include "query/plan/constant.h"
+#include "query/plan/facts.h"
 
 namespace th::query {
 
 // The terms of one query, made by SQL's rules for types. Equal terms have one id, which is how an expression is found
-// in GROUP BY. Those of constants are computed at once. A comparison with a constant becomes a range of the other
-// side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. One thread.
+// in GROUP BY. Those of constants are computed at once, but for quotients. A comparison with a constant becomes a range
+// of the other side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. One thread.
 class Terms {
  public:
   // Of a list, those that do not have its subject's type. Each is looked up among all terms.
@@ -20,6 +21,7 @@ class Terms {
   // Until the next is made.
   const Term& operator[](TermId id) const { return terms_[id]; }
   Type type(TermId id) const { return terms_[id].type; }
+  const Facts& facts(TermId id) const { return facts_[id]; }
   std::optional<Constant> constant_at(TermId id) const;
 
   Result<TermId> add(Term term);
@@ -40,8 +42,15 @@ class Terms {
 
   Result<TermId> arithmetic(char sign, TermId a, TermId b);
   Result<TermId> opposite(TermId id);
+  // A quotient becomes exact, unless it may have divided by zero.
   Result<TermId> round(TermId id, Rounding rounding, int digits);
+  // Of a quotient. A plain division is then spared the work on its exact value.
+  Result<TermId> only_float(TermId id);
+  // Of an exact number or a quotient, to the nearest. A division by zero is an overflow.
+  Result<TermId> to_exact(TermId id, int scale);
   Result<TermId> compare(std::string_view sign, TermId a, TermId b);
+  // Of its cells, with both ends.
+  Result<TermId> within(TermId id, Int128 low, Int128 high);
   Result<TermId> listed(TermId id, std::vector<Constant> items);
   Result<TermId> is_null(TermId id);
   Result<TermId> negate(TermId id);
@@ -57,10 +66,11 @@ class Terms {
   Result<Term> fold(Term term) const;
   Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
   Result<TermId> shift(TermId time, TermId interval, int sign);
-  Result<TermId> within(TermId id, Int128 low, Int128 high);
+  Result<TermId> round_to(Type type, TermId id, Rounding rounding, int digits);
 
   Level level_;
   std::vector<Term> terms_;
+  std::vector<Facts> facts_;
 };
 
 }  // namespace th::query

@@ -1,14 +1,18 @@
 #include "query/run/evaluator.h"
 
 #include <algorithm>
-#include <boost/multiprecision/cpp_int.hpp>
 
 #include "query/run/calendar.h"
+#include "query/run/quotient_step.h"
 
 namespace th::query {
 namespace {
 
 constexpr std::uint64_t kUnitsOfACell = 4;
+constexpr std::uint64_t kUnitsOfAFraction = 20;
+constexpr std::uint64_t kUnitsOfALongFraction = 500;
+
+bool is_quotient(const Term& term) { return term.type.kind == Kind::quotient; }
 
 // % stands for any characters, and _ for one.
 bool is_like(std::string_view text, std::string_view pattern) {
@@ -61,12 +65,14 @@ class Step {
       for (std::size_t at = 0; at < values_.size(); ++at) flags_[at] &= kOverflow;
     } else if (types_[0].kind == Kind::text) {
       TH_TRY(on_texts());
-    } else if (term_.type.kind == Kind::boolean && types_[0].kind == Kind::real) {
+    } else if (term_.type.kind == Kind::boolean && types_[0].is_float()) {
       test(Reals{a.values}, Reals{b.values});
     } else if (term_.type.kind == Kind::boolean) {
       test(a.values, b.values);
-    } else if (term_.type.kind == Kind::real) {
+    } else if (term_.type.is_float()) {
       on_reals(a.values, b.values);
+    } else if (types_[0].is_float()) {
+      std::ranges::fill(values_, 0);  // A QuotientStep follows.
     } else {
       on_integers(a.values, b.values);
     }
@@ -177,24 +183,15 @@ class Step {
     const auto each = [&](auto compute) {
       fill([&](std::size_t at) { return cell_of(compute(real_of(a[at]), b != nullptr ? real_of(b[at]) : 0)); });
     };
-    if (term_.op == Op::to_real && term_.low.low == 1)
-      return fill([&](std::size_t at) { return cell_of(nearest_real(a[at], types_[0].scale)); });
-    if (b != nullptr && types_[0].kind != Kind::real && term_.low.low == 1)
-      return fill(
-          [&](std::size_t at) { return cell_of(nearest_real(a[at], types_[0].scale - types_[1].scale, b[at])); });
-    if (types_[0].kind != Kind::real) {
-      const auto a_unit = static_cast<long double>(power_of_ten(types_[0].scale));
-      const auto b_unit = static_cast<long double>(power_of_ten(types_[1].scale));
-      return fill([&](std::size_t at) {
-        return cell_of(quotient(static_cast<long double>(a[at]) * b_unit,
-                                b != nullptr ? static_cast<long double>(b[at]) * a_unit : a_unit));
-      });
+    if (term_.op == Op::to_real && types_[0].is_float()) return fill([&](std::size_t at) { return a[at]; });
+    if (!types_[0].is_float()) {
+      const int scale = types_[0].scale - types_[1].scale;
+      return fill([&](std::size_t at) { return cell_of(nearest_real(a[at], scale, b != nullptr ? b[at] : 1)); });
     }
     if (term_.op == Op::add) return each(std::plus());
     if (term_.op == Op::subtract) return each(std::minus());
     if (term_.op == Op::multiply) return each(std::multiplies());
-    if (term_.op == Op::divide && term_.low.low == 1) return each(std::divides());
-    if (term_.op == Op::divide) return each([](double x, double y) { return x / (y == 0 ? 0.0 : y); });
+    if (term_.op == Op::divide) return each(std::divides());
     if (term_.op == Op::remainder) return each([](double x, double y) { return std::fmod(x, y); });
     const auto rounding = static_cast<Rounding>(term_.low.low);
     const auto unit = static_cast<double>(power_of_ten(static_cast<int>(term_.high.low)));
@@ -289,10 +286,10 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
     case Op::null:
       return true;
     case Op::to_real:
-      return kind == Kind::real && args[0].kind == Kind::exact;
+      return term.type.is_float() && args[0].is_number();
     case Op::round:
-      return term.type.is_number() && args[0].kind == kind && args[0].scale >= term.type.scale && term.high.low >= 0 &&
-             term.high.low <= kMostDigits;
+      return term.type.is_number() && term.high.low >= 0 && term.high.low <= kMostDigits &&
+             (args[0].kind == Kind::quotient || (args[0].kind == kind && args[0].scale >= term.type.scale));
     case Op::within:
     case Op::negation:
       return is_test && args[0].kind != Kind::text;
@@ -317,36 +314,19 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
       return args[1] == term.type && args[2] == term.type;
     default:
       return term.op >= Op::add && term.op <= Op::remainder && kind != Kind::text && !is_test &&
-             args[0].kind != Kind::text && (term.op != Op::divide || kind == Kind::real);
+             args[0].kind != Kind::text && (term.op != Op::divide || term.type.is_float());
   }
 }
 
 }  // namespace
 
 std::unexpected<Error> overflow() {
-  return fail(Code::budget, "overflow", "a value of the query passes 64 bits in a row, or 120 bits in a group");
+  return fail(Code::budget, "overflow",
+              "a value of the query passes 64 bits in a row or 120 bits in a group, or a division by zero is cast");
 }
 
-double nearest_real(Int128 value, int scale, Int128 divisor) {
-  const Int128 raise = power_of_ten(std::max(-scale, 0));
-  const Int128 lower = power_of_ten(std::max(scale, 0));
-  const double over = static_cast<double>(value) * static_cast<double>(raise);
-  const double under = static_cast<double>(divisor) * static_cast<double>(lower);
-  constexpr double kExactBelow = 0x1p53;
-  if (value == 0 || divisor == 0 || (scale == 0 && divisor == 1) ||
-      std::max(std::fabs(over), std::fabs(under)) < kExactBelow)
-    return over / under;
-  // A quotient of 62 or 63 bits, whose last one tells of any remainder, rounds as the exact one does.
-  using Long = boost::multiprecision::uint512_t;
-  Long numerator = Long(value < 0 ? -value : value) * Long(raise);
-  Long denominator = Long(divisor < 0 ? -divisor : divisor) * Long(lower);
-  const int shift = 62 + static_cast<int>(msb(denominator)) - static_cast<int>(msb(numerator));
-  (shift > 0 ? numerator : denominator) <<= static_cast<unsigned>(std::abs(shift));
-  Long whole;
-  Long rest;
-  divide_qr(numerator, denominator, whole, rest);
-  const std::uint64_t bits = static_cast<std::uint64_t>(whole) | (rest == 0 ? 0U : 1U);
-  return std::copysign(std::ldexp(static_cast<double>(bits), -shift), over / under);
+std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows) {
+  return std::ranges::count_if(terms, is_quotient) * rows * sizeof(Fraction);
 }
 
 bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {
@@ -372,16 +352,21 @@ Evaluator<Number>::Evaluator(std::span<const Term> terms, Meter& meter)
 }
 
 template <class Number>
+void Evaluator<Number>::make_room(std::size_t rows) {
+  room_ = std::bit_ceil(rows);
+  const std::size_t computed = terms_.size() - std::ranges::count(terms_, Op::input, &Term::op);
+  values_ = std::make_unique_for_overwrite<Number[]>(computed * room_);
+  flags_ = std::make_unique_for_overwrite<std::uint8_t[]>(computed * room_);
+  exact_.resize(std::ranges::count_if(terms_, is_quotient) * room_);
+}
+
+template <class Number>
 Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size_t rows, Dictionaries& dictionaries) {
   const bool has_grown = rows > room_;
-  if (has_grown) {
-    room_ = std::bit_ceil(rows);
-    const std::size_t computed = terms_.size() - std::ranges::count(terms_, Op::input, &Term::op);
-    values_ = std::make_unique_for_overwrite<Number[]>(computed * room_);
-    flags_ = std::make_unique_for_overwrite<std::uint8_t[]>(computed * room_);
-  }
+  if (has_grown) make_room(rows);
+  fractions_.clear();
   std::uint32_t next_code = dictionaries.add(constants_);
-  for (std::size_t id = 0, used = 0; id < terms_.size(); ++id) {
+  for (std::size_t id = 0, used = 0, quotients = 0; id < terms_.size(); ++id) {
     const Term& term = terms_[id];
     if (term.op == Op::input) {
       cells_[id] = inputs[term.low.low];
@@ -399,7 +384,13 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
     } else {
       has_flags = TH_TRY(Step<Number>(term, terms_, cells_, values, flags, dictionaries.texts(), meter_).run());
     }
-    cells_[id] = {values.data(), has_flags ? flags : kNoFlags.data()};
+    Fraction* const exact = is_quotient(term) && !term.args.empty() ? &exact_[room_ * quotients++] : nullptr;
+    if (QuotientStep<Number>::applies(term, terms_)) {
+      const std::size_t longs = fractions_.long_count();
+      has_flags |= QuotientStep<Number>(term, terms_, cells_, {values, flags, exact}, fractions_).run();
+      TH_TRY(meter_.spend(rows * kUnitsOfAFraction + (fractions_.long_count() - longs) * kUnitsOfALongFraction));
+    }
+    cells_[id] = {values.data(), has_flags ? flags : kNoFlags.data(), exact != nullptr ? exact : kNoFractions.data()};
     TH_TRY(meter_.spend(rows * kUnitsOfACell));
   }
   return {};

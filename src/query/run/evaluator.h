@@ -1,32 +1,13 @@
 #pragma once
 
-#include <array>
 #include <memory>
 
+#include "query/run/cells.h"
 #include "query/run/meter.h"
-#include "query/run/term.h"
-#include "tallyhost/abi/chunk.h"
 
 namespace th::query {
 
-// The flags of a cell. An overflow is carried along like a null, so one that CASE or WHERE passes over is no error.
-inline constexpr std::uint8_t kNull = 1;
-inline constexpr std::uint8_t kOverflow = 2;
-inline constexpr std::array<std::uint8_t, abi::kChunkRows> kNoFlags{};
-
 std::unexpected<Error> overflow();
-
-// The float nearest to value / (10^scale * divisor). A division in long double would round twice.
-double nearest_real(Int128 value, int scale, Int128 divisor = 1);
-
-// A column of up to abi::kChunkRows values. One with a flag has no meaning. A view.
-template <class Number>
-struct Cells {
-  const Number* values = nullptr;
-  const std::uint8_t* flags = kNoFlags.data();
-
-  bool may_have_flags() const { return flags != kNoFlags.data(); }
-};
 
 // Strings that are numbered as they are appended.
 class TextList {
@@ -69,6 +50,9 @@ struct Dictionaries {
 // Whether an Evaluator can take these terms, which may come from a peer.
 bool are_sound(std::span<const Term> terms, std::span<const Type> inputs);
 
+// What an Evaluator holds for the exact values of quotients, in batches of this many rows.
+std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows);
+
 // Computes terms a column at a time: for rows in 64 bits, and for groups and constants in 128. One thread.
 template <class Number>
 class Evaluator {
@@ -82,13 +66,17 @@ class Evaluator {
   Cells<Number> operator[](TermId term) const { return cells_[term]; }
 
  private:
+  void make_room(std::size_t rows);
+
   std::span<const Term> terms_;
   Meter& meter_;
   TextList constants_;
   std::vector<Cells<Number>> cells_;
-  std::size_t room_ = 0;  // The rows that each computed term has in the next two.
+  std::size_t room_ = 0;  // The rows that each computed term has in the next two, and each quotient in the third.
   std::unique_ptr<Number[]> values_;
   std::unique_ptr<std::uint8_t[]> flags_;
+  std::vector<Fraction> exact_;
+  Fractions fractions_;
 };
 
 }  // namespace th::query

@@ -35,26 +35,27 @@ void append_value(std::string& out, Type type, Int128 value, const EmittedTexts&
   if (type.kind == Kind::text) return append_json(out, {.type = ColumnType::string}, texts[narrow]);
   if (type.kind == Kind::boolean) return append_json(out, {.type = ColumnType::boolean}, narrow);
   if (type.kind == Kind::time) return append_json(out, {.type = ColumnType::timestamp}, narrow);
-  if (type.kind == Kind::real)
+  if (type.is_float())
     return append_json(out, {.type = ColumnType::float64}, std::isfinite(real_of(value)) ? real_of(value) : Value());
   const std::string time = format_timestamp(narrow);
   append_json(out, {.type = ColumnType::string}, std::string_view(time).substr(0, time.find('T')));
 }
 
-struct Fraction {
+struct Division {
   TermId numerator = 0;
   TermId denominator = 0;
 };
 
 // The exact numbers of which a term is the quotient wherever it is not null.
-std::optional<Fraction> fraction_of(std::span<const Term> terms, TermId id) {
+std::optional<Division> division_of(std::span<const Term> terms, TermId id) {
   const Term& term = terms[id];
-  if (term.op == Op::choose && terms[term.args[2]].op == Op::null) return fraction_of(terms, term.args[1]);
+  if (term.op == Op::choose && terms[term.args[2]].op == Op::null) return division_of(terms, term.args[1]);
+  if (term.op == Op::to_real) return division_of(terms, term.args[0]);
   if (term.op != Op::divide) return std::nullopt;
   const auto operand = [&](TermId arg) { return terms[arg].op == Op::to_real ? terms[arg].args[0] : arg; };
-  const Fraction fraction{operand(term.args[0]), operand(term.args[1])};
+  const Division division{operand(term.args[0]), operand(term.args[1])};
   const auto is_exact = [&](TermId part) { return terms[part].type.kind == Kind::exact; };
-  return is_exact(fraction.numerator) && is_exact(fraction.denominator) ? std::optional(fraction) : std::nullopt;
+  return is_exact(division.numerator) && is_exact(division.denominator) ? std::optional(division) : std::nullopt;
 }
 
 class Reducer {
@@ -70,7 +71,7 @@ class Reducer {
         keys_(rows.tallies[0].keys),
         listed_(partial.empty() ? 0 : partial[0].size()),
         groups_(keys_.empty() ? 1 : listed_) {
-    for (const GroupPlan::Sort& sort : plan.sorts) fractions_.push_back(fraction_of(plan.terms, sort.term));
+    for (const GroupPlan::Sort& sort : plan.sorts) divisions_.push_back(division_of(plan.terms, sort.term));
   }
 
   Result<std::string> run() {
@@ -87,12 +88,12 @@ class Reducer {
 
  private:
   Result<> hold(std::uint64_t text_bytes) {
-    const std::uint64_t fractions = std::ranges::count_if(fractions_, [](auto each) { return each.has_value(); });
+    const std::uint64_t divisions = std::ranges::count_if(divisions_, [](auto each) { return each.has_value(); });
     const std::uint64_t columns =
-        keys_.size() + plan_.aggregates.size() + plan_.sorts.size() + 2 * fractions + plan_.outputs.size() + 1;
-    const std::uint64_t cells =
-        groups_ * columns + std::min<std::uint64_t>(groups_, abi::kChunkRows) * plan_.terms.size();
-    const std::uint64_t size_bytes = cells * (sizeof(Int128) + 1) + text_bytes;
+        keys_.size() + plan_.aggregates.size() + plan_.sorts.size() + 2 * divisions + plan_.outputs.size() + 1;
+    const std::uint64_t batch = std::min<std::uint64_t>(groups_, abi::kChunkRows);
+    const std::uint64_t cells = groups_ * columns + batch * plan_.terms.size();
+    const std::uint64_t size_bytes = cells * (sizeof(Int128) + 1) + fraction_bytes(plan_.terms, batch) + text_bytes;
     if (size_bytes > budget_.memory_bytes) {
       return fail(Code::budget, "memory", "the query's {} groups need more than its {} bytes of memory", groups_,
                   budget_.memory_bytes);
@@ -200,8 +201,8 @@ class Reducer {
     std::vector<TermId> wanted;
     if (plan_.having) wanted.push_back(*plan_.having);
     for (const GroupPlan::Sort& sort : plan_.sorts) wanted.push_back(sort.term);
-    for (const std::optional<Fraction>& fraction : fractions_) {
-      if (fraction) wanted.insert(wanted.end(), {fraction->numerator, fraction->denominator});
+    for (const std::optional<Division>& division : divisions_) {
+      if (division) wanted.insert(wanted.end(), {division->numerator, division->denominator});
     }
     for (const GroupPlan::Output& output : plan_.outputs) wanted.push_back(output.term);
     results_.resize(plan_.terms.size());
@@ -238,16 +239,16 @@ class Reducer {
     return chosen;
   }
 
-  abi::Score score_of(Fraction fraction, std::uint32_t group) const {
-    return abi::score_of(by_ratio_, results_[fraction.numerator].values[group],
-                         results_[fraction.denominator].values[group]);
+  abi::Score score_of(Division division, std::uint32_t group) const {
+    return abi::score_of(by_ratio_, results_[division.numerator].values[group],
+                         results_[division.denominator].values[group]);
   }
 
   // A quotient sorts by its exact value, as hosts rank it. By its float, a LIMIT would change which group is first.
   std::weak_ordering compare_groups(std::size_t sort, std::uint32_t a, std::uint32_t b) const {
-    if (const std::optional<Fraction>& fraction = fractions_[sort]) {
-      const abi::Score one = score_of(*fraction, a);
-      const abi::Score other = score_of(*fraction, b);
+    if (const std::optional<Division>& division = divisions_[sort]) {
+      const abi::Score one = score_of(*division, a);
+      const abi::Score other = score_of(*division, b);
       if (one.denominator != 0 && other.denominator != 0) return one <=> other;
     }
     const TermId term = plan_.sorts[sort].term;
@@ -324,7 +325,7 @@ class Reducer {
   Dictionaries dictionaries_;
   std::vector<Values> inputs_;
   std::vector<Values> results_;                     // By term, for those that the plan names.
-  std::vector<std::optional<Fraction>> fractions_;  // By sort.
+  std::vector<std::optional<Division>> divisions_;  // By sort.
   const abi::Ordering by_ratio_{.formula = abi::Formula::ratio};
 };
 

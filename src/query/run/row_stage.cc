@@ -28,7 +28,7 @@ constexpr std::uint64_t kUnitsOfAnEmit = 8;
 constexpr std::uint64_t kUnleasedBytes = 1_MiB;  // As for a worker's other small buffers.
 
 bool is_real_sum(const RowPlan& plan, RowPlan::Measure measure) {
-  return measure.fold == Fold::sum && plan.terms[measure.term].type.kind == Kind::real;
+  return measure.fold == Fold::sum && plan.terms[measure.term].type.is_float();
 }
 
 // Arrays that last for one batch, and whose memory is used again for the next.
@@ -60,6 +60,7 @@ class RowRun {
     if (std::ranges::any_of(plan.tallies[0].measures, [&](auto each) { return is_real_sum(plan, each); }))
       batch_rows_ /= 2;
     arrays_bytes_ = (plan.terms.size() + plan.tallies[0].measures.size() + plan.tallies.size()) * 12 * abi::kChunkRows;
+    arrays_bytes_ += fraction_bytes(plan.terms, abi::kChunkRows);
   }
 
   Result<> run(ColumnSource& source) {
@@ -169,7 +170,7 @@ class RowRun {
   std::span<const std::int64_t> gather(TermId id, Places rows) {
     const std::int64_t* const values = evaluator_[id].values;
     const Type type = plan_.terms[id].type;
-    if (rows.data() == kEveryPlace.data() && type.kind != Kind::real) return {values, rows.size()};
+    if (rows.data() == kEveryPlace.data() && !type.is_float()) return {values, rows.size()};
     std::int64_t* const out = numbers_.take();
     std::ranges::transform(rows, out, [=](std::uint16_t row) { return comparable(values[row], type); });
     return {out, rows.size()};

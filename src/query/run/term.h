@@ -20,13 +20,17 @@ enum class Kind : std::uint8_t {
   date,      // The time at which it begins.
   interval,  // Only a constant: microseconds in `low`, and months in `high`.
   unknown,   // Only the word NULL.
+  // Of exact numbers, or computed from such quotients and exact numbers. It is the nearest `real`, beside which the
+  // evaluator keeps the exact value. No plan has it before level 3.
+  quotient,
 };
 
 struct Type {
   Kind kind = Kind::exact;
   std::uint8_t scale = 0;
 
-  bool is_number() const { return kind == Kind::exact || kind == Kind::real; }
+  bool is_float() const { return kind == Kind::real || kind == Kind::quotient; }
+  bool is_number() const { return kind == Kind::exact || is_float(); }
   bool is_time() const { return kind == Kind::time || kind == Kind::date; }
   bool operator==(const Type&) const = default;
 };
@@ -55,7 +59,7 @@ inline std::int64_t cell_of(double number) {
 // From cell_of() to ordered(), for whatever compares, groups or prints a value.
 template <class Number>
 Number comparable(Number cell, Type type) {
-  return type.kind == Kind::real && cell == kNegativeZero ? 0 : cell;
+  return type.is_float() && cell == kNegativeZero ? 0 : cell;
 }
 inline double real_of(Int128 value) {
   if (value == kNegativeZero) return -0.0;
@@ -63,23 +67,15 @@ inline double real_of(Int128 value) {
   return value < 0 ? -magnitude : magnitude;
 }
 
-// Rounded once where both fit a double, so that equal fractions give equal results.
-inline double quotient(long double numerator, long double denominator) {
-  constexpr long double kExactBelow = 0x1p53L;
-  if (std::fabs(numerator) < kExactBelow && std::fabs(denominator) < kExactBelow)
-    return static_cast<double>(numerator) / static_cast<double>(denominator);
-  return static_cast<double>(numerator / denominator);
-}
-
 // Unless it says otherwise, an operation is null if one of its arguments is.
 enum class Op : std::uint8_t {
   // Without arguments.
   input,      // The one numbered `low`.
-  aggregate,  // Likewise. Only while a query is planned.
+  aggregate,  // Likewise, with `high` 1 if it is never zero. Only while a query is planned.
   constant,   // `low`, or its one text.
   null,
   // With one.
-  to_real,       // To the nearest float if `low` is 1, and else to it or a neighbour.
+  to_real,       // To the nearest float, or to a quotient. `low` is 1.
   round,         // To `high` digits after the point, in the Rounding `low`.
   within,        // From `low` to `high`, both included.
   listed,        // In `list` or `texts`, which ascend.
@@ -93,8 +89,7 @@ enum class Op : std::uint8_t {
   add,
   subtract,
   multiply,
-  divide,     // Gives a real. If `low` is 1, which needs level 2, it is the nearest, and the sign of a zero divisor
-              // counts.
+  divide,     // Gives a real or a quotient. `low` is 1, unless it divides floats by a constant other than zero.
   remainder,  // Null if the second is zero.
   less,
   equal,
@@ -126,7 +121,7 @@ struct Term {
   bool operator==(const Term&) const = default;
 };
 
-// Of one query. Each takes 18 KiB while rows are read.
+// Of one query. Each takes 18 KiB while rows are read, and a quotient 32 KiB more.
 inline constexpr std::size_t kMostTerms = 1024;
 
 }  // namespace th::query

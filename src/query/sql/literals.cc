@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <simdjson.h>
 
 #include <algorithm>
@@ -11,6 +12,17 @@
 
 namespace th::query {
 namespace {
+
+constexpr std::size_t kMostParsedNameBytes = 63;
+
+// Every name that the parser sees as it was written is shorter.
+std::string stand_in(std::size_t number) { return fmt::format("{:0{}}", number, kMostParsedNameBytes); }
+
+// As the parser reads one.
+std::string name_of(std::string_view written) {
+  if (!written.starts_with('"')) return absl::AsciiStrToLower(std::string(written));
+  return absl::StrReplaceAll(std::string(written.substr(1, written.size() - 2)), {{"\"\"", "\""}});
+}
 
 bool is_digit(char each) { return absl::ascii_isdigit(static_cast<unsigned char>(each)); }
 
@@ -102,6 +114,30 @@ std::span<const Literal> Lifted::literals_of(std::uint32_t parameter) const {
   return std::span(literals_).subspan(ends_[parameter - 1], ends_[parameter] - ends_[parameter - 1]);
 }
 
+std::string Lifted::shape_with_stand_ins() const {
+  std::string text = shape_;
+  for (std::size_t number = long_names_.size(); number-- > 0;)
+    text.replace(long_names_[number].start, long_names_[number].size, fmt::format(R"( "{}" )", stand_in(number)));
+  return text;
+}
+
+std::optional<std::string> Lifted::name_behind(std::string_view parsed) const {
+  for (std::size_t number = 0; parsed.size() == kMostParsedNameBytes && number < long_names_.size(); ++number) {
+    const auto [start, size] = long_names_[number];
+    if (parsed == stand_in(number)) return name_of(std::string_view(shape_).substr(start, size));
+  }
+  return std::nullopt;
+}
+
+Result<> Lifted::add_name(std::string_view written) {
+  if (written.size() >= kMostParsedNameBytes) {
+    if (absl::EndsWithIgnoreCase(shape_, "u&")) return unsupported("a long name with escapes");
+    long_names_.push_back({shape_.size(), written.size()});
+  }
+  shape_ += written;
+  return {};
+}
+
 Result<> Lifted::take_token(std::string_view& rest) {
   const std::size_t before = rest.size();
   skip_spaces(rest);
@@ -124,13 +160,13 @@ Result<> Lifted::take_token(std::string_view& rest) {
     end_parameter();
   } else if (rest[0] == '"') {
     if (quoted_size(rest) == 0) return bad_sql("a name in double quotes does not close");
-    shape_ += take(rest, quoted_size(rest));
+    TH_TRY(add_name(take(rest, quoted_size(rest))));
   } else if (rest[0] == '$' || rest[0] == '?') {
     return unsupported(fmt::format("a parameter or a quote with {}", rest[0]));
   } else if (is_in_word(rest[0])) {
     const std::string_view word = take(rest, end_of_run(rest, 0, is_in_word));
     follows_in_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "in");
-    shape_ += word;
+    TH_TRY(add_name(word));
   } else {
     shape_ += take(rest, 1);
     if (may_open_list && shape_.back() == '(' && take_list(rest)) shape_ += ')';

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -25,6 +26,10 @@ class Lifted {
   static Result<Lifted> from(std::string_view sql);
 
   const std::string& shape() const { return shape_; }
+  // The parser cuts names to 63 bytes, so it gets the shape with a stand-in for each name of that size or more.
+  std::string shape_with_stand_ins() const;
+  // The name that a string of the parser's stands for, if it is a stand-in.
+  std::optional<std::string> name_behind(std::string_view parsed) const;
   // Parameters count from 1. It has at least one literal, unless there is no such parameter.
   std::span<const Literal> literals_of(std::uint32_t parameter) const;
 
@@ -32,8 +37,15 @@ class Lifted {
   Result<> take_token(std::string_view& rest);
   bool take_list(std::string_view& rest);
   void end_parameter();
+  Result<> add_name(std::string_view written);
+
+  struct LongName {
+    std::size_t start = 0;  // In the shape.
+    std::size_t size = 0;
+  };
 
   std::string shape_;
+  std::vector<LongName> long_names_;
   std::vector<Literal> literals_;
   std::vector<std::size_t> ends_{0};
   bool follows_in_ = false;

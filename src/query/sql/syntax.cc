@@ -269,13 +269,17 @@ Result<Select> read_select(const Tree& node) {
   return select;
 }
 
-// Names the constant, where the parser names its parameter.
+// Names the constant or the name, where the parser names its parameter or its stand-in.
 std::unexpected<Error> explain(std::string message, const Lifted& text) {
   const std::size_t sign = message.find("near \"$");
   std::uint32_t parameter = 0;
   if (sign != std::string::npos && absl::SimpleAtoi(message.substr(sign + 7, message.size() - sign - 8), &parameter) &&
       !text.literals_of(parameter).empty())
     message.replace(sign + 5, std::string::npos, quoted_text(text.literals_of(parameter)[0].text));
+  if (const std::size_t quote = message.find("near \"\""); quote != std::string::npos) {
+    if (const auto name = text.name_behind(message.substr(quote + 7, message.size() - quote - 9)))
+      message.replace(quote + 5, std::string::npos, quoted_text(*name));
+  }
   return bad_sql("{}", message);
 }
 
@@ -291,11 +295,14 @@ Result<> check_start(const std::string& shape) {
 
 Result<Select> parse_shape(const Lifted& text) {
   TH_TRY(check_start(text.shape()));
-  const PgQueryParseResult parsed = pg_query_parse(text.shape().c_str());
+  const PgQueryParseResult parsed = pg_query_parse(text.shape_with_stand_ins().c_str());
   const absl::Cleanup free_parsed = [&parsed] { pg_query_free_parse_result(parsed); };
   if (parsed.error != nullptr) return explain(parsed.error->message, text);
-  const Tree tree = Tree::parse(parsed.parse_tree, nullptr, /*allow_exceptions=*/false);
-  // Its printer may cut a long name within a character.
+  const auto restore_name = [&text](int /*depth*/, Tree::parse_event_t /*event*/, Tree& value) {
+    if (value.is_string()) value = text.name_behind(value.get<std::string>()).value_or(value);
+    return true;
+  };
+  const Tree tree = Tree::parse(parsed.parse_tree, restore_name, /*allow_exceptions=*/false);
   if (tree.is_discarded()) return bad_sql("it cannot be read as a SELECT");
   return read_select(*TH_TRY(open(tree.at("stmts").at(0).at("stmt"), "SelectStmt")));
 }

@@ -1,0 +1,62 @@
+#include "query/plan/facts.h"
+
+#include <algorithm>
+
+namespace th::query {
+namespace {
+
+bool is_zero_test(const Term& test, TermId subject) {
+  return test.op == Op::within && test.args[0] == subject && test.low.value() == 0 && test.high.value() == 0;
+}
+
+// As in nullif(x, 0).
+bool leaves_out_zero(const Term& term, std::span<const Term> terms) {
+  return term.op == Op::choose && terms[term.args[1]].op == Op::null && is_zero_test(terms[term.args[0]], term.args[2]);
+}
+
+// As in an average: a quotient of exact numbers if its divisor is positive, and else null.
+bool guards_division(const Term& term, std::span<const Term> terms) {
+  if (term.op != Op::choose || terms[term.args[2]].op != Op::null) return false;
+  const Term& test = terms[term.args[0]];
+  const Term& division = terms[term.args[1]];
+  return division.op == Op::divide && terms[division.args[0]].type.kind == Kind::exact && test.op == Op::within &&
+         test.args[0] == division.args[1] && test.low.value() > 0;
+}
+
+std::optional<int> decimals_of(const Term& term, std::span<const TermId> values, std::span<const Facts> facts) {
+  if (term.type.kind == Kind::exact || term.op == Op::null) return term.type.scale;
+  if (term.type.kind != Kind::quotient || values.empty() || term.op == Op::divide) return std::nullopt;
+  if (term.op == Op::round) return static_cast<int>(term.high.low);
+  int decimals = 0;
+  for (const TermId value : values) {
+    const std::optional<int> own = facts[value].decimals;
+    if (!own) return std::nullopt;
+    decimals = term.op == Op::multiply ? decimals + *own : std::max(decimals, *own);
+  }
+  return decimals <= kMostDigits ? std::optional(decimals) : std::nullopt;
+}
+
+}  // namespace
+
+Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Facts> facts) {
+  const std::span<const TermId> values = std::span(term.args).subspan(term.op == Op::choose ? 1 : 0);
+  const auto all = [&](std::span<const TermId> args, bool Facts::* fact) {
+    return !args.empty() && std::ranges::all_of(args, [&](TermId arg) { return facts[arg].*fact; });
+  };
+  const bool is_null = term.op == Op::null;
+  const bool keeps_non_zero = term.op == Op::to_real || term.op == Op::multiply || term.op == Op::divide ||
+                              term.op == Op::choose || term.op == Op::coalesce;
+  const bool divides = term.op == Op::divide || term.op == Op::remainder;
+  const bool stays_finite = all(values, &Facts::is_finite) && (!divides || facts[term.args[1]].is_never_zero);
+  return {
+      .is_fixed = is_null || term.op == Op::constant || all(term.args, &Facts::is_fixed),
+      .is_never_zero = is_null || (term.op == Op::constant && comparable(term.low.value(), term.type) != 0) ||
+                       (term.op == Op::aggregate && term.high.low == 1) || leaves_out_zero(term, terms) ||
+                       (keeps_non_zero && all(values, &Facts::is_never_zero)),
+      .is_finite = is_null || term.type.kind == Kind::exact ||
+                   (term.type.kind == Kind::quotient && (stays_finite || guards_division(term, terms))),
+      .decimals = decimals_of(term, values, facts),
+  };
+}
+
+}  // namespace th::query

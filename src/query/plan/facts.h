@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "query/run/term.h"
+
+namespace th::query {
+
+// What holds for every value of a term that is not null. What is false or absent is only not known.
+struct Facts {
+  bool is_fixed = false;  // It rests on constants alone.
+  bool is_never_zero = false;
+  bool is_finite = false;       // It is exact, or a quotient in which nothing is divided by zero.
+  std::optional<int> decimals;  // It has no more digits after the point.
+};
+
+// `facts` are those of `terms`, which have the term's arguments.
+Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Facts> facts);
+
+}  // namespace th::query

@@ -1,0 +1,153 @@
+#include "query/run/fractions.h"
+
+#include <boost/multiprecision/cpp_int.hpp>
+#include <charconv>
+
+namespace th::query {
+namespace {
+
+using Long = boost::multiprecision::number<boost::multiprecision::cpp_int_backend<>, boost::multiprecision::et_off>;
+
+// Of either part, so that every fraction is within the range of floats.
+constexpr unsigned kMostBits = 1000;
+// 32 for each row of a batch. They usually take 4 MiB, and 20 MiB at most.
+constexpr std::size_t kMostLongs = 65'536;
+constexpr int kMostShortDigits = 18;
+
+// With parts of 64 bits, no operation below passes an Int128.
+template <class Integer>
+struct Ratio {
+  Integer over;
+  Integer under;
+};
+
+bool is_short(Fraction a) { return a.denominator > 0; }
+Ratio<Int128> short_ratio(Fraction a) { return {a.numerator, a.denominator}; }
+
+template <class Integer>
+Ratio<Integer> combined(Op op, const Ratio<Integer>& a, const Ratio<Integer>& b) {
+  if (op == Op::multiply) return {a.over * b.over, a.under * b.under};
+  const bool are_alike = a.under == b.under;
+  const Integer first = are_alike ? a.over : a.over * b.under;
+  const Integer second = are_alike ? b.over : b.over * a.under;
+  if (op == Op::divide) return second < 0 ? Ratio<Integer>{-first, -second} : Ratio<Integer>{first, second};
+  const Integer under = are_alike ? a.under : a.under * b.under;
+  if (op == Op::remainder) return second == 0 ? Ratio<Integer>{} : Ratio<Integer>{first % second, under};
+  return {op == Op::add ? first + second : first - second, under};
+}
+
+template <class Integer>
+Ratio<Integer> rounded(const Ratio<Integer>& a, Rounding rounding, const Integer& unit) {
+  const Integer over = a.over * unit;
+  const Integer whole = over / a.under;
+  const Integer rest = over - whole * a.under;
+  const bool is_nearest = rounding == Rounding::nearest;
+  const bool goes_up = is_nearest ? 2 * rest >= a.under : rounding == Rounding::up && rest > 0;
+  const bool goes_down = is_nearest ? -2 * rest >= a.under : rounding == Rounding::down && rest < 0;
+  return {whole + (goes_up ? 1 : 0) - (goes_down ? 1 : 0), unit};
+}
+
+// A quotient of 62 or 63 bits, whose last one tells of any remainder, rounds as the exact one does.
+double nearest_to(const Ratio<Long>& a) {
+  if (a.over == 0) return 0;
+  Long over = abs(a.over);
+  Long under = abs(a.under);
+  const int shift = 62 + static_cast<int>(msb(under)) - static_cast<int>(msb(over));
+  (shift > 0 ? over : under) <<= static_cast<unsigned>(std::abs(shift));
+  Long whole;
+  Long rest;
+  divide_qr(over, under, whole, rest);
+  const std::uint64_t bits = static_cast<std::uint64_t>(whole) | (rest == 0 ? 0U : 1U);
+  return std::ldexp(static_cast<double>(bits), -shift) * a.over.sign() * a.under.sign();
+}
+
+bool is_too_long(const Ratio<Long>& a) { return msb(std::max(abs(a.over), a.under)) >= kMostBits; }
+
+}  // namespace
+
+double nearest_real(Int128 value, int scale, Int128 divisor) {
+  const Int128 raise = power_of_ten(std::max(-scale, 0));
+  const Int128 lower = power_of_ten(std::max(scale, 0));
+  const double over = static_cast<double>(value) * static_cast<double>(raise);
+  const double under = static_cast<double>(divisor) * static_cast<double>(lower);
+  constexpr double kExactBelow = 0x1p53;
+  if (value == 0 || divisor == 0 || (scale == 0 && divisor == 1) ||
+      std::max(std::fabs(over), std::fabs(under)) < kExactBelow)
+    return over / under;
+  return nearest_to({Long(value) * Long(raise), Long(divisor) * Long(lower)});
+}
+
+struct Fractions::Longs {
+  std::vector<Ratio<Long>> kept;
+
+  Ratio<Long> ratio(Fraction a) const {
+    return is_short(a) ? Ratio<Long>{a.numerator, a.denominator} : kept[static_cast<std::size_t>(a.numerator)];
+  }
+};
+
+Fractions::Fractions() : longs_(std::make_unique<Longs>()) {}
+Fractions::~Fractions() = default;
+
+void Fractions::clear() { longs_->kept.clear(); }
+
+std::size_t Fractions::long_count() const { return longs_->kept.size(); }
+
+template <class Given>
+Fraction Fractions::keep(Given ratio) {
+  if (ratio.over >= -INT64_MAX && ratio.over <= INT64_MAX && ratio.under <= INT64_MAX)
+    return {static_cast<std::int64_t>(ratio.over), static_cast<std::int64_t>(ratio.under)};
+  if (ratio.under == 0) return {};
+  Ratio<Long> kept{std::move(ratio.over), std::move(ratio.under)};
+  has_overflown_ |= is_too_long(kept) || long_count() == kMostLongs;
+  if (has_overflown_) return {};
+  longs_->kept.push_back(std::move(kept));
+  return {std::ssize(longs_->kept) - 1, -1};
+}
+
+Fraction Fractions::of_decimal(Int128 units, int scale) { return keep(Ratio<Int128>{units, power_of_ten(scale)}); }
+
+Fraction Fractions::of_printed(double number) {
+  if (!std::isfinite(number)) return {};
+  std::array<char, 32> text{};
+  const std::string_view printed(text.begin(),
+                                 std::to_chars(text.begin(), text.end(), number, std::chars_format::scientific).ptr);
+  std::int64_t digits = 0;
+  int exponent = std::stoi(std::string(printed.substr(printed.find('e') + 1))) + 1;
+  for (const char each : printed.substr(0, printed.find('e'))) {
+    if (each < '0') continue;
+    digits = 10 * digits + (number < 0 ? '0' - each : each - '0');
+    --exponent;
+  }
+  const Long power = pow(Long(10), static_cast<unsigned>(std::abs(exponent)));
+  return keep(exponent < 0 ? Ratio<Long>{digits, power} : Ratio<Long>{digits * power, 1});
+}
+
+Fraction Fractions::compute(Op op, Fraction a, Fraction b) {
+  if (is_short(a) && is_short(b)) return keep(combined(op, short_ratio(a), short_ratio(b)));
+  return keep(combined(op, longs_->ratio(a), longs_->ratio(b)));
+}
+
+Fraction Fractions::round(Fraction a, Rounding rounding, int digits) {
+  if (is_short(a) && digits <= kMostShortDigits) return keep(rounded(short_ratio(a), rounding, power_of_ten(digits)));
+  return keep(rounded(longs_->ratio(a), rounding, Long(power_of_ten(digits))));
+}
+
+std::optional<Int128> Fractions::units_of(Fraction rounded) const {
+  if (is_short(rounded)) return rounded.numerator;
+  const Long units = longs_->ratio(rounded).over;
+  return abs(units) < kUnbounded ? std::optional(static_cast<Int128>(units)) : std::nullopt;
+}
+
+double Fractions::nearest(Fraction a) const {
+  constexpr std::int64_t kExactBelow = std::int64_t{1} << 53;
+  if (is_short(a) && std::max(std::abs(a.numerator), a.denominator) < kExactBelow)
+    return static_cast<double>(a.numerator) / static_cast<double>(a.denominator);
+  return nearest_to(longs_->ratio(a));
+}
+
+std::strong_ordering Fractions::compare(Fraction a, Fraction b) const {
+  if (is_short(a) && is_short(b)) return combined(Op::subtract, short_ratio(a), short_ratio(b)).over <=> 0;
+  return combined(Op::subtract, longs_->ratio(a), longs_->ratio(b)).over.sign() <=> 0;
+}
+
+}  // namespace th::query

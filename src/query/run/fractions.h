@@ -1,0 +1,59 @@
+#pragma once
+
+#include <compare>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "query/run/term.h"
+
+namespace th::query {
+
+// The float nearest to value / (10^scale * divisor). A division in long double would round twice.
+double nearest_real(Int128 value, int scale, Int128 divisor = 1);
+
+// A rational number, not always in lowest terms. One whose parts pass 64 bits lies in the Fractions that made it.
+struct Fraction {
+  std::int64_t numerator = 0;    // Or its place there.
+  std::int64_t denominator = 0;  // Negative if it lies there, and zero if it is no number.
+
+  explicit operator bool() const { return denominator != 0; }
+};
+
+// Exact arithmetic for one batch. Its arguments must be numbers. A result is none if it divides by zero, or if it
+// has no room. One thread.
+class Fractions {
+ public:
+  Fractions();
+  ~Fractions();
+
+  // Ends all that it has made.
+  void clear();
+  // Whether a result has had no room since this was last asked.
+  bool take_overflow() { return std::exchange(has_overflown_, false); }
+  // Of those that pass 64 bits, which take a hundred times as long.
+  std::size_t long_count() const;
+
+  Fraction of_decimal(Int128 units, int scale);
+  // The decimal that a float prints as.
+  Fraction of_printed(double number);
+  // From Op::add to Op::remainder.
+  Fraction compute(Op op, Fraction a, Fraction b);
+  Fraction round(Fraction a, Rounding rounding, int digits);
+
+  // Of a result of round(), without its point. Nothing if that passes kUnbounded.
+  std::optional<Int128> units_of(Fraction rounded) const;
+  double nearest(Fraction a) const;
+  std::strong_ordering compare(Fraction a, Fraction b) const;
+
+ private:
+  struct Longs;
+
+  template <class Ratio>
+  Fraction keep(Ratio ratio);
+
+  std::unique_ptr<Longs> longs_;
+  bool has_overflown_ = false;
+};
+
+}  // namespace th::query
