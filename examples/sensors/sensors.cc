@@ -15,7 +15,7 @@ constexpr Column<"readings.on_battery", bool> on_battery;
 // One device, day by day. It visits one partition.
 struct Days {
   struct Args {
-    std::string device;
+    Slug device;
     std::optional<Instant> since;
     TH_FIELDS(device, since)
   };

@@ -18,7 +18,8 @@ struct Fuzzed {
   std::optional<Instant> at;
   std::optional<std::vector<std::int64_t>> n;
   std::optional<std::vector<Inner>> v;
-  TH_FIELDS(i, k, t, at, n, v)
+  std::optional<Slug> s;
+  TH_FIELDS(i, k, t, at, n, v, s)
 };
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

@@ -98,6 +98,34 @@ TEST(Arguments, ComeFromThePathAndQueryToo) {
   EXPECT_EQ(parse(R"({"id": 1})", "id=2"), "id is given twice");
 }
 
+struct Shop {
+  Slug name;
+  std::optional<std::vector<Slug>> others;
+  TH_FIELDS(name, others)
+};
+
+TEST(Arguments, ASlugHasOnlyWhatNoProxyChanges) {
+  const auto read = [](const std::string& segment) {
+    Shop parsed;
+    const auto wrong = detail::read_arguments({"GET", "/" + segment, "others=a%2Cb"}, "/{name}", parsed);
+    std::string sent;
+    detail::put_sortable<Shop>(sent, parsed);
+    return wrong ? wrong->sentence() : Json(detail::from_sortable<Shop>(sent)).text();
+  };
+  EXPECT_EQ(read("Az09-._~"), R"({"name":"Az09-._~","others":["a","b"]})");
+  EXPECT_EQ(read("%41%7E"), read("A~"));
+  EXPECT_EQ(read("..."), R"({"name":"...","others":["a","b"]})");
+  for (const char* dots : {".", "..", "%2E", ".%2e"}) EXPECT_EQ(read(dots), "name must not be . or ..");
+  for (const char* other : {"", "a,b", "a%2Cb", "%2F9jQ", "a%20b", "a+b", "%2541", "a;b", "%C3%A9", "a%00"})
+    EXPECT_EQ(read(other), "name must be a string of ASCII letters, digits and - . _ ~") << other;
+}
+
+static_assert(detail::binds_only_path_values<Shop>("GET /others/{name}"));
+static_assert(detail::binds_only_path_values<Everything>("GET /{id}/{k}/{at}/{flag}/{ratio}/text"));
+static_assert(!detail::binds_only_path_values<Shop>("GET /{name}/{others}"));
+static_assert(!detail::binds_only_path_values<Everything>("GET /{text}/sum"));
+static_assert(!detail::binds_only_path_values<Everything>("GET /{keys}"));
+
 struct Sites {
   std::optional<std::vector<std::string>> sites;
   Keys<std::string> keys;
@@ -120,9 +148,9 @@ TEST(Arguments, W5_AnEncodedCommaStaysInItsString) {
     }
     Sites parsed;
     const bool ambiguous = strings.size() == 1 && strings[0].contains(',');
-    const std::string query = "sites=" + list + (ambiguous ? "," : "");
-    ASSERT_EQ(detail::read_arguments({"GET", "/" + list, "sites=" + list}, "/{keys}", parsed).has_value(), ambiguous);
-    ASSERT_FALSE(detail::read_arguments({"GET", "/" + list, query}, "/{keys}", parsed)) << list;
+    const std::string query = fmt::format("sites={0}{1}&keys={0}{1}", list, ambiguous ? "," : "");
+    ASSERT_EQ(detail::read_arguments({"GET", "/", "sites=" + list}, "/", parsed).has_value(), ambiguous);
+    ASSERT_FALSE(detail::read_arguments({"GET", "/", query}, "/", parsed)) << list;
     ASSERT_EQ(parsed.sites, strings) << list;
     ASSERT_EQ(parsed.keys.list(), strings) << list;
   }

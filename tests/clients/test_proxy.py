@@ -23,10 +23,16 @@ struct Paid {
   static void partition(Rows<cents> rows, Partial& out) { for (auto [value] : rows) out.sum += value; }
   static Response reduce(const Args&, const Partial& all) { return json(all.sum); }
 };
-TH_ROUTE("GET /to/{payees}", Paid);
+struct PaidToOne {
+  struct Args { Slug name; TH_FIELDS(name) };
+  static Plan handle(const Request&, const Args& args) { return scan(payee == args.name).run<Paid>({{args.name}}); }
+};
+TH_ROUTE("GET /to/{name}", PaidToOne);
 TH_ROUTE("GET /to", Paid);
 """
-PAID = {"Acme, Inc.": 100, "Acme": 7, "/9jQ": 200, "9jQ": 3}
+PAID = {"Acme, Inc.": 100, "Acme": 7, "/9jQ": 200, "9jQ": 3, "a.b_c-d~": 50, "...": 60}
+# Only the query can name the others.
+BY_PATH = {**PAID, "Acme, Inc.": "bad_argument", "/9jQ": "bad_argument"}
 
 
 @pytest.fixture(scope="module")
@@ -71,15 +77,16 @@ def ask(
     return eventually(lambda: [one for one in [send(url, method, path, body, headers)] if not one.retryable])[0]
 
 
-def sums(cluster: Cluster, url: str) -> dict[str, int]:
-    return {payee: ask(cluster, url, "GET", f"/services/paid/to/{quote(payee, safe='')}").ok() for payee in PAID}
+def sums(cluster: Cluster, url: str) -> dict[str, object]:
+    answers = {payee: ask(cluster, url, "GET", f"/services/paid/to/{quote(payee, safe='')}") for payee in PAID}
+    return {payee: "bad_argument" if one.status == 400 else one.ok() for payee, one in answers.items()}
 
 
 def test_the_manuals_set_up_keeps_paths_takes_large_bodies_and_caches_nothing(
     payments: Cluster, tmp_path: Path
 ) -> None:
     with nginx(payments, tmp_path) as url:
-        assert sums(payments, url) == PAID
+        assert sums(payments, url) == BY_PATH
         assert send(url, "GET", "/services/paid/to/Acme").status == 401
         rows = [{"payee": f"{number:0100}", "cents": 1} for number in range(20_000)]
         assert sum(ask(payments, url, "POST", "/v1/tables/paid/rows", rows).ok().values()) == len(rows)
@@ -99,11 +106,12 @@ def test_the_projects_clients_get_no_answer_for_a_decoded_path(payments: Cluster
                     assert int(done.stdout) == got[payee]
                 except python.Refused as refusal:
                     got[payee] = refusal.reason
-                    assert done.returncode == 1 and "proxy has changed the path" in done.stderr
+                    assert done.returncode == 1
+                    assert ("proxy has changed the path" in done.stderr) == (refusal.reason == "path_changed")
         return got
 
     with nginx(payments, tmp_path) as url:
-        assert answers(url) == PAID
+        assert answers(url) == BY_PATH
     with nginx(payments, tmp_path, "http://tallyhost/;") as url:
         assert answers(url) == {**PAID, "Acme, Inc.": "path_changed", "/9jQ": "path_changed"}
 
@@ -119,7 +127,26 @@ def test_a_proxy_that_decodes_the_path_changes_no_answer_to_a_query_or_a_named_p
             assert (named.json()["reason"] == "path_changed") if "%" in path else (named.ok() == cents)
 
 
-@pytest.mark.xfail(reason="a node cannot see that a proxy has decoded the path", raises=AssertionError, strict=True)
 def test_a_proxy_that_decodes_the_path_changes_no_answer(payments: Cluster, tmp_path: Path) -> None:
+    """Of any path that has one without the proxy, however it is encoded."""
     with nginx(payments, tmp_path, "http://tallyhost/;") as url:
-        assert sums(payments, url) == PAID
+        for payee in PAID:
+            for segment in (quote(payee, safe=""), "".join(f"%{byte:02X}" for byte in payee.encode())):
+                direct = ask(payments, payments.url(1), "GET", f"/services/paid/to/{segment}")
+                assert (direct.status == 400) == (BY_PATH[payee] == "bad_argument")
+                if direct.status != 400:
+                    assert direct.ok() == ask(payments, url, "GET", f"/services/paid/to/{segment}").ok() == PAID[payee]
+
+
+@pytest.mark.parametrize("member", ["std::string", "std::optional<std::string>", "std::vector<Slug>", "Keys<>"])
+def test_a_path_that_binds_free_text_or_a_list_does_not_compile(tmp_path: Path, member: str) -> None:
+    (tmp_path / "paid.cc").write_text(
+        f"""{SERVICE} struct Free {{
+          struct Args {{ {member} name; TH_FIELDS(name) }};
+          static Response handle(const Request&, const Args&) {{ return json(0); }}
+        }};
+        TH_ROUTE("GET /free/{{name}}", Free);"""
+    )
+    built = tallyhost("build", tmp_path, check=False)
+    assert built.returncode != 0
+    assert "as a Slug, or take free text and lists from the query or the body" in built.stderr

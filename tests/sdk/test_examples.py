@@ -311,7 +311,7 @@ def test_top_merchants_of_the_top_accounts(twin, periods):
 @pytest.fixture(scope="module")
 def devices(twin):
     rng = random.Random(6)
-    names = [f"probe {number}/é" for number in range(8000)]
+    names = [f"probe-{number}" if number < 12 else f"probe {number}/é" for number in range(8000)]
     keys = sorted({(skewed(rng, names), moment(rng)) for _ in range(100_000)})
     rng.shuffle(keys)
 

@@ -74,7 +74,7 @@ TH_ROUTE("POST /optionals", Optionals);
 template <char Letter>
 struct Says {
   struct Args {
-    std::optional<std::string> name;
+    std::optional<Slug> name;
     TH_FIELDS(name)
   };
   static Response handle(const Request& /*request*/, const Args& /*args*/) { return json(std::string{Letter}); }

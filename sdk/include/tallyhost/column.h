@@ -38,7 +38,7 @@ constexpr abi::ColumnType column_type() {
   if constexpr (std::is_same_v<T, std::int64_t>) return int64;
   if constexpr (std::is_same_v<T, double>) return float64;
   if constexpr (std::is_same_v<T, bool>) return boolean;
-  if constexpr (std::is_same_v<T, std::string>) return string;
+  if constexpr (OwnedString<T>) return string;
   if constexpr (std::is_same_v<T, Time>) return timestamp;
   return decimal;
 }
@@ -92,7 +92,7 @@ struct Declared<Entry, true> {
 
 template <class T, class Range>
 abi::Values to_values(const Range& range) {
-  if constexpr (std::is_same_v<T, std::string>) {
+  if constexpr (OwnedString<T>) {
     return std::vector<std::string>(range.begin(), range.end());
   } else if constexpr (std::is_same_v<T, double>) {
     return std::vector<double>(range.begin(), range.end());
@@ -145,6 +145,7 @@ struct Column {
   static_assert(Name.view().find('.') != std::string_view::npos, "name a column as \"table.column\"");
   static_assert(detail::column_type<Value>() != abi::ColumnType::decimal || detail::AnyDecimal<Value>,
                 "a column is int32_t, int64_t, double, bool, std::string, Time or Decimal<scale>");
+  static_assert(!std::is_same_v<Value, Slug>, "a column of strings is a std::string");
   static_assert(!detail::AnyDecimal<Value> || std::is_same_v<Value, Decimal<detail::scale_of<Value>()>>,
                 "a decimal column is a Decimal<scale>, without a type for its units");
 

@@ -63,7 +63,10 @@ constexpr auto route_entry(std::string_view pattern) {
 #define TH_JOIN_NOW(a, b) a##b
 #define TH_JOIN(a, b) TH_JOIN_NOW(a, b)
 
-#define TH_ROUTE(pattern, ...)                                                                             \
-  static_assert(std::string_view(pattern).find(" /") != std::string_view::npos, "write \"METHOD /path\""); \
-  static const ::tallyhost::detail::Registered<::tallyhost::detail::RouteEntry> TH_JOIN(                   \
+#define TH_ROUTE(pattern, ...)                                                                                    \
+  static_assert(std::string_view(pattern).find(" /") != std::string_view::npos, "write \"METHOD /path\"");        \
+  static_assert(::tallyhost::detail::binds_only_path_values<typename __VA_ARGS__::Args>(pattern),                 \
+                "a {name} in a path binds only a number, a bool, a time or a Slug, since a proxy may decode the " \
+                "path: declare the member as a Slug, or take free text and lists from the query or the body");    \
+  static const ::tallyhost::detail::Registered<::tallyhost::detail::RouteEntry> TH_JOIN(                          \
       th_route_, __COUNTER__)(::tallyhost::detail::route_entry<__VA_ARGS__>(pattern))

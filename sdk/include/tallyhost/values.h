@@ -56,6 +56,10 @@ class Int {
   bool set_ = false;
 };
 
+// A string argument that a route's path may bind, since it is the same whether or not a proxy decodes it. It has ASCII
+// letters, digits and - . _ ~ only, and is neither empty nor "." nor "..".
+struct Slug : std::string {};
+
 // An optional argument that lists values of the partition column: absent means all, and empty means none. Each host
 // gets only its own keys, through Plan::keys(), so the functions on the hosts cannot read the list.
 template <class Key = std::int64_t, std::size_t Most = 10'000>
@@ -98,6 +102,8 @@ template <class Key>
 inline constexpr std::size_t kKeyParts = std::tuple_size_v<std::conditional_t<Tuple<Key>, Key, std::tuple<Key>>>;
 template <class T>
 concept Stringy = std::is_convertible_v<const T&, std::string_view> && !std::is_null_pointer_v<T>;
+template <class T>
+concept OwnedString = std::derived_from<T, std::string>;
 template <class T>
 concept AnyDecimal = requires { T::kScale; };
 template <class T>

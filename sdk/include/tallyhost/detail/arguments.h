@@ -198,6 +198,15 @@ class RecordFiller {
   return std::nullopt;
 }
 
+[[gnu::noinline]] inline Verdict accept_text(std::optional<std::string> text, Slug& value) {
+  constexpr std::string_view kUnreserved = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-._~";
+  if (!text || text->empty() || text->find_first_not_of(kUnreserved) != std::string::npos)
+    return must("be a string of ASCII letters, digits and - . _ ~");
+  if (*text == "." || *text == "..") return must("not be . or ..");
+  value = {*std::move(text)};
+  return std::nullopt;
+}
+
 [[gnu::noinline]] inline Verdict accept_text(const std::optional<std::string>& text, Instant& value) {
   const auto read = read_instant(text.value_or(""));
   if (const TimeFault* const fault = std::get_if<TimeFault>(&read)) {
@@ -260,7 +269,7 @@ Verdict read_json(JsonReader& in, T& value) {
     return read_decimal(in, value);
   } else if constexpr (std::is_same_v<T, double>) {
     return read_double(in, value);
-  } else if constexpr (std::is_same_v<T, std::string> || TimeArgument<T>) {
+  } else if constexpr (OwnedString<T> || TimeArgument<T>) {
     return accept_text(in.string(), value);
   } else {
     return read_composite(in, value);
@@ -268,7 +277,7 @@ Verdict read_json(JsonReader& in, T& value) {
 }
 
 // Removes and returns the text up to the next separator.
-inline std::string_view take_until(std::string_view& text, char separator) {
+constexpr std::string_view take_until(std::string_view& text, char separator) {
   const std::string_view first = text.substr(0, text.find(separator));
   text.remove_prefix(std::min(text.size(), first.size() + 1));
   return first;
@@ -292,7 +301,7 @@ inline std::string_view take_until(std::string_view& text, char separator) {
 // One decoded value from a path or query, where strings have no quotes.
 template <class T>
 Verdict read_single(std::string text, T& value) {
-  if constexpr (std::is_same_v<T, std::string>) {
+  if constexpr (OwnedString<T>) {
     return accept_text(std::move(text), value);
   } else if constexpr (TimeArgument<T>) {
     // A bare plus before the offset has become a space.
@@ -305,11 +314,14 @@ Verdict read_single(std::string text, T& value) {
   }
 }
 
+template <class T>
+inline constexpr bool kIsFreeText = std::is_same_v<typename NotNull<T>::type, std::string>;
+
 // Removes and returns the first element of a list that is still percent-encoded. An encoded comma belongs to a string.
-// No number or time holds a comma, so there it separates too, as most clients encode every comma.
+// No number, time or Slug holds a comma, so there it separates too, as most clients encode every comma.
 template <class Element>
 std::string_view take_element(std::string_view& list) {
-  constexpr bool kHoldsCommas = Stringy<typename NotNull<Element>::type>;
+  constexpr bool kHoldsCommas = kIsFreeText<Element>;
   for (std::size_t end = 0; end < list.size(); ++end) {
     const std::string_view rest = list.substr(end);
     const bool encoded_comma = !kHoldsCommas && (rest.starts_with("%2C") || rest.starts_with("%2c"));
@@ -335,7 +347,7 @@ Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t
     value = T(std::move(list));
     return wrong;
   } else if constexpr (Vector<T>) {
-    if (in_query && Stringy<typename NotNull<typename T::value_type>::type> && has_only_encoded_commas(encoded)) {
+    if (in_query && kIsFreeText<typename T::value_type> && has_only_encoded_commas(encoded)) {
       return Complaint{"",
                        "is ambiguous, since its only commas are encoded: write a,b for two strings, and a%2Cb, with a "
                        "plain comma at the end, for one string that holds a comma"};
@@ -376,6 +388,29 @@ Verdict read_text(std::string_view encoded, bool in_query, T& value, std::size_t
     if (!body.at_end()) return malformed(body);
   }
   return check_complete();
+}
+
+// No text of such a value has a slash or a %, or is a dot segment, so a proxy that decodes the path cannot change it.
+template <class T, class Value = NotNull<T>::type>
+concept PathValue = std::is_arithmetic_v<Value> || AnyInt<Value> || AnyDecimal<Value> || TimeArgument<Value> ||
+                    std::is_same_v<Value, Slug>;
+
+// Whether each member that a {name} of the pattern binds is a PathValue.
+template <class Args>
+constexpr bool binds_only_path_values(std::string_view pattern) {
+  if constexpr (Record<Args>) {
+    constexpr auto kFits = []<class... Members>(std::type_identity<std::tuple<Members&...>> /*members*/) {
+      return std::array<bool, sizeof...(Members)>{PathValue<Members>...};
+    }(std::type_identity<decltype(std::declval<Args&>().th_fields())>{});
+    constexpr auto kNames = Args::th_names();
+    while (!pattern.empty()) {
+      const std::string_view segment = take_until(pattern, '/');
+      for (std::size_t at = 0; at < kNames.size() && segment.starts_with('{'); ++at) {
+        if (!kFits[at] && kNames[at] == segment.substr(1, segment.size() - 2)) return false;
+      }
+    }
+  }
+  return true;
 }
 
 template <class Args>

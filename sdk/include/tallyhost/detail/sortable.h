@@ -85,7 +85,7 @@ void put_sortable(Out& out, const Given& value, bool with_keys = true) {
   } else if constexpr (Ordered<T>) {
     const std::uint64_t bits = __builtin_bswap64(static_cast<std::uint64_t>(to_ordered(widen<T>(value)) ^ INT64_MIN));
     std::memcpy(extend(out, sizeof bits), &bits, sizeof bits);
-  } else if constexpr (std::is_same_v<T, std::string>) {
+  } else if constexpr (OwnedString<T>) {
     put_text(out, value);
   } else if constexpr (AnyKeys<T>) {
     *extend(out, 1) = static_cast<char>(with_keys);
@@ -144,7 +144,7 @@ void get_sortable(std::string_view& in, T& value) {
     std::memcpy(&bits, in.data(), sizeof bits);
     in.remove_prefix(sizeof bits);
     value = from_ordered<T>(static_cast<std::int64_t>(__builtin_bswap64(bits)) ^ INT64_MIN);
-  } else if constexpr (std::is_same_v<T, std::string>) {
+  } else if constexpr (OwnedString<T>) {
     value.clear();
     for (char byte = take_byte(in); byte != 0 || take_byte(in) != 0; byte = take_byte(in)) value += byte;
   } else if constexpr (AnyKeys<T>) {
