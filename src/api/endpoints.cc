@@ -19,7 +19,7 @@ std::span<const Endpoint> endpoints() {
       {"POST", "/v1/tables/{name}/pages", Need::read, read_page},
       {"GET", "/v1/tables/{name}/sources", Need::any_token, list_sources, Query::taken},
       {"POST", "/v1/tables/{name}/sources", Need::write, post_sources},
-      {"POST", "/v1/tables/{name}/sweeps", Need::write, sweep_source, Query::refused, &Limits::body_bytes},
+      {"POST", "/v1/tables/{name}/sweeps", Need::write, sweep_source},
       {"POST", "/v1/tables/{name}/turns", Need::write, post_turn},
       {"POST", "/v1/tables/{name}/changes", Need::write, post_changes, Query::refused, &Limits::body_bytes},
       {"GET", "/v1/tables", Need::any_token, list_tables},

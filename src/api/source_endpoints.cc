@@ -30,8 +30,8 @@ Result<WriteId> write_id_of(const ApiParts& parts, const Exchange& exchange, Tab
 }
 
 template <class Request>
-Result<Request> parse(const Exchange& exchange, std::size_t most_bytes = kMostSourceRequestBytes) {
-  if (exchange.request.body.size() > most_bytes) return foreign_body();
+Result<Request> parse(const Exchange& exchange) {
+  if (exchange.request.body.size() > kMostSourceRequestBytes) return foreign_body();
   Result<Request> request = decode<Request>(exchange.request.body);
   if (!request) return foreign_body();
   return request;
@@ -145,7 +145,7 @@ Result<> post_changes(ApiParts& parts, Exchange& exchange) {
 
 Result<> sweep_source(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
-  const SweepSource sweep = TH_TRY(parse<SweepSource>(exchange, kMostSweepBytes));
+  const SweepSource sweep = TH_TRY(parse<SweepSource>(exchange));
   return serve_command(parts, exchange, /*only_reads=*/false, [&](const Sender& /*sender*/, Instant deadline) {
     parts.ingest.sources().sweep(table, sweep, deadline, exchange.answer<Swept>(render_encoded<Swept>));
   });

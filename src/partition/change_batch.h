@@ -1,13 +1,12 @@
 #pragma once
 
-#include <algorithm>
-
 #include "partition/source_record.h"
 #include "rows/column/row_batch.h"
 #include "rows/table/write_outcome.h"
 
 namespace th {
 
+// Followers send only puts and erases. The other kinds, and `kept`, are in the entries of earlier releases.
 struct RowChange {
   enum class Kind : std::uint8_t {
     put,    // Inserts or replaces the row.
@@ -29,15 +28,13 @@ struct ChangeBatch {
   Bytes rows;  // From a RowBatchBuilder: one for each change.
   // In a table with a version_by, whether that decides which change is the later. Otherwise their order does.
   bool by_version = false;
-
-  std::ptrdiff_t clears() const { return std::ranges::count(changes, RowChange::Kind::clear, &RowChange::kind); }
 };
 
-// A follower that copies its source anew empties the table first. No one reads it until the copy ends.
+// A follower of release 0.8.0 that copied its source anew emptied the table first. No one reads it until the copy ends.
 enum class CopyStep : std::uint8_t {
   none,
   begin,  // With the batch's clear.
-  end,    // The table is whole again, or the copy has been given up. It goes to every partition.
+  end,    // The feed ends, and the rows are served as they are, even amid a transaction. It goes to every partition.
 };
 
 // How a batch stands to a transaction that outgrows it. Only a feed with one lane has transactions.
@@ -47,8 +44,8 @@ enum class TransactionStep : std::uint8_t {
   ends,     // It ends at a commit, unlike the batch before. It may be empty, and goes to every partition.
 };
 
-// A source has a record before it stores a row. So a follower that is about to empty a table has every partition watch
-// for the rows of other sources, and only then looks for their records. Each such row is found in one way or the other.
+// Only in the entries of release 0.8.0. A follower that was about to empty a table had every partition watch for the
+// rows of other sources.
 enum class WatchStep : std::uint8_t {
   none,
   begin,  // It goes to every partition, and has no batch.
@@ -68,8 +65,6 @@ struct Emptied {
 // With its patches made whole, a batch may have up to this much.
 inline constexpr std::size_t kMostChangeBytes = 16_MiB;
 inline constexpr std::size_t kMostChanges = 100'000;
-// For the moves of one batch, which must all end within one request's deadline. See plan_rounds().
-inline constexpr std::uint32_t kMostRounds = 64;
 
 // Code::bad_request unless each change has the values that it needs. The arguments outlive the result.
 Result<EncodedRows> open_changes(const Schema& schema, const ChangeBatch& batch);

@@ -28,7 +28,7 @@ struct WriteId {
       0;  // How long its node may send it again. The id outlasts that, whatever the leader's limits.
 };
 
-// Rows of an edited file's last version, which go in the entry that stores their successors.
+// Only in the entries of release 0.8.0: rows of an edited file's last version, which went with their successors.
 struct SupersededRows {
   Bytes primary_keys;        // As in DeleteRows,
   std::int64_t keep_us = 0;  // and so is this.
@@ -52,8 +52,8 @@ struct WriteRows {
   std::int64_t today_us = 0;          // Likewise. See rows::Overdue.
   std::optional<SourceSpan> span;     // See TakenRows.
   Since<2, bool> has_no_source;       // See Contents::UserTable::has_plain_rows.
-  Since<2, Turns> turns;              // See FileTurn.
-  Since<2, SourceTrace> trace;        // Of a file whose rows have keys.
+  Since<2, Turns> turns;              // See DrawTurn.
+  Since<2, SourceTrace> trace;        // Only in the entries of release 0.8.0, like the next.
   Since<2, SupersededRows> superseded;
   Since<3, TableId> first_generation;  // Of the table. Its deleted versions are kept under that id.
   Since<3, bool> counts_ties;          // See WriteOutcome::ties.
@@ -100,16 +100,16 @@ struct ApplyChanges {
   SourceTicket ticket;
   std::uint64_t era = 0;  // As in FeedState.
   ChangeBatch batch;
-  // It has only the rows that leave their key, and comes before any partition gets its whole share. So it moves no
-  // position, and they are erased once more in their turn.
+  // Only in the entries of earlier releases, like the five fields after `version_by`, but for CopyStep::end. It has the
+  // rows that leave their key, before any partition gets its whole share, and so moves no position.
   bool leaves_only = false;
   std::uint64_t catalog_version = 0;  // As in WriteRows.
   std::int64_t keep_us = 0;           // As in DeleteRows.
   std::int64_t resend_us = kForEver;  // As in WriteId. The next follower sends it again, however late that starts.
   Since<2, std::optional<ColumnId>> version_by;  // As in WriteRows.
-  Since<2, bool> asks_for_writers;               // See FeedRequest. Then it changes nothing.
+  Since<2, bool> asks_for_writers;               // Then it changes nothing, and fails if a row may be of no source.
   Since<2, CopyStep> copy_step;
-  Since<2, bool> spares_other_rows;  // See FeedRequest.
+  Since<2, bool> spares_other_rows;  // A clear fails likewise.
   Since<2, WatchStep> watch_step;
   Since<2, bool> continues_share;      // An earlier round has brought this partition's first changes of the batch.
   Since<3, TableId> first_generation;  // As in WriteRows.
@@ -178,7 +178,7 @@ struct SettleSources {
   std::int64_t resend_us = 0;  // As in WriteId.
 };
 
-// Changes nothing. Its outcome is an encoded Result<SourceTraces>: those that the partition has with these keys.
+// Only release 0.8.0 sends it. Its outcome is an encoded Result<SourceTraces>: those with these keys.
 struct AskTraces {
   TableId table;
   std::vector<std::uint64_t> keys;

@@ -3,11 +3,11 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "partition/apply_changes.h"
-#include "partition/file_turns.h"
 #include "partition/manifest.h"
 #include "partition/restore.h"
 #include "partition/source_traces.h"
 #include "partition/taken_rows.h"
+#include "partition/turns.h"
 #include "rows/block/loose_name.h"
 #include "rows/column/scan_spec.h"
 

@@ -105,7 +105,6 @@ void Partition::publish() {
   for (const auto& [id, table] : contents_->tables) {
     next->table_versions_.emplace_back(id, table.version);
     if (table.emptied->copying_feed != 0) next->half_copied_.push_back(id);
-    if (*table.has_plain_rows) next->with_plain_rows_.push_back(id);
     if (auto feeds = table.sources ? table.sources->feeds() : nullptr; feeds && !feeds->empty())
       next->feeds_[id] = std::move(feeds);
     if (table.rows.unused()) {

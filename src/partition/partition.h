@@ -46,8 +46,6 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   Result<const rows::TableVersion*> require(TableId table) const;
   // Code::unavailable while it has only a part of a follower's transaction. See Emptied::copying_feed.
   Result<> check_whole(TableId table) const;
-  // See Contents::UserTable.
-  bool has_plain_rows(TableId table) const;
   // The version of each table's schema.
   std::map<TableId, std::uint64_t> table_versions() const { return {table_versions_.begin(), table_versions_.end()}; }
   // By name, the feeds whose records it keeps for the table. It may be null.
@@ -68,7 +66,6 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   absl::InlinedVector<std::pair<TableId, std::uint64_t>, 1> table_versions_;
   std::shared_ptr<const std::set<TableId>> dropped_;
   std::map<TableId, Feeds> feeds_;
-  std::vector<TableId> with_plain_rows_;
   std::vector<TableId> half_copied_;
 };
 

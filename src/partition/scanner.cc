@@ -26,8 +26,6 @@ Result<> PartitionVersion::check_whole(TableId table) const {
               "finish, or end its source to use the rows that are there");
 }
 
-bool PartitionVersion::has_plain_rows(TableId table) const { return contains(with_plain_rows_, table); }
-
 std::uint64_t PartitionVersion::stored_rows() const {
   std::uint64_t total = 0;
   for (const auto& [id, table] : tables_) total += table.live_rows();

@@ -20,12 +20,6 @@ struct SourceTicket {
 
   // A followed file whose rows have keys has no id, but a random generation.
   SourceTicket in_partitions() const { return {id != 0 ? id : generation, generation}; }
-  // A position counts only after the same rescues, whose mark is in the generation's bits 32 to 47.
-  bool has_seen(std::uint32_t rescues) const { return rescues == 0 || (generation >> 32U & UINT16_MAX) == rescues; }
-  void see(std::uint32_t rescues) {
-    if (has_seen(rescues)) return;
-    generation = ((generation >> 48U) + 1) << 48U | std::uint64_t{rescues} << 32U | (generation & UINT32_MAX);
-  }
   bool operator==(const SourceTicket&) const = default;
 };
 
@@ -82,50 +76,45 @@ struct FileBytes {
   bool operator==(const FileBytes&) const = default;
 };
 
-// What tells a file from another with the same bytes. Zero is unknown.
+// When a file's rows last grew, or zero. Only the records of release 0.8.0 have the other fields.
 struct FileOrigin {
   std::int64_t modified_ns = 0;
-  std::int64_t born_ns = 0;      // Of its inode.
-  std::uint64_t first_name = 0;  // The hash of the name under which a follower first read it.
-  std::uint64_t inode = 0;       // If its rows have no key, like the next.
-  bool renamed = false;          // That very file has turned up under another name.
+  std::int64_t born_ns = 0;
+  std::uint64_t first_name = 0;
+  std::uint64_t inode = 0;
+  bool renamed = false;
 
   bool operator==(const FileOrigin&) const = default;
 };
 
 // How a file's rows were read and stored, where the rest of its record does not show that.
 struct LoadFacts {
-  static constexpr std::size_t kOpeningRows = 16;
-  static constexpr std::size_t kMostReplaced = 256;  // An eighth of kLongRecordBytes.
-
   bool skipped = false;  // Rows before the position may have given way to stored ones with other values.
-  // What values that are not stored add to the record's hash. They are in columns that came after their rows.
+  // Not zero if the file has values that are not stored, in columns that came after their rows.
   std::uint64_t unstored_hash = 0;
   bool notes_own_numbers = false;    // Otherwise `half_numbered` misses a row that brought both numbers.
   std::uint64_t unpacked_bytes = 0;  // Of a packed text, like the next.
   std::uint32_t unpacked_crc = 0;
-  // The low bits of the hashes of its first row, its first two, and so on up to kOpeningRows, if they have no key.
+  // Only the records of release 0.8.0 have the rest.
   std::vector<std::uint32_t> opening;
   // The earlier versions of an edited file, the latest last. A rescue may undo their deletion in some partitions.
   std::vector<SourceTicket> replaced;
-  std::uint64_t doubted_rows = 0;  // It had so many when a load asked whether another log opens with them all.
-  std::string delta_path;          // Of a Delta table's file, if the source has another name.
+  std::uint64_t doubted_rows = 0;
+  std::string delta_path;
 
   bool operator==(const LoadFacts&) const = default;
 };
 
-// Orders the commands that load or delete one file whose rows have keys. Each piece names its command's turn, and a
-// partition that has seen a later one refuses it. Say that a load is killed while a piece lies on a paused node. Its
-// repeat reaches every partition that has one of the file's keys, so the piece can undo nothing of the repeat.
+// Only in the records of release 0.8.0, which had turns for each file. See DrawTurn.
 struct FileTurn {
-  // Commands of one such kind cannot undo each other's rows, so they share a turn.
   enum class Sharers : std::uint8_t { none, adding_loads, followers };
 
-  SourceTicket ticket;  // Its id is drawn anew once the source has been forgotten.
+  SourceTicket ticket;
   Sharers sharers = Sharers::none;
 
   bool operator==(const FileTurn&) const = default;
 };
+// Each is the id of a counter, and a number from it. See DrawTurn.
 using Turns = std::vector<SourceTicket>;
 
 // It outlives the source's rows, and holds none of their values. The hashes are those of ingest/sources/row_run.h.
@@ -141,10 +130,9 @@ struct SourceRecord {
   std::uint64_t adopted_rows = 0;              // The first ones, which an earlier release stored under other numbers.
   bool deleting = false;
   bool half_numbered = false;  // Some row brought its own `_row` or `_digest`, so only its file can find it.
-  // If set, this is no source. It only says which rows a file of this name had when it was last taken for a copy of
-  // the source with this ticket's id, whose first name this is.
+  // Only of earlier releases, like the next. If set, this is no source. It says which rows a file of this name had when
+  // it was taken for a copy of the source with this ticket's id, whose first name this is.
   std::optional<std::string> copy_of;
-  // A file whose rows have keys is known by it after a rotation. Otherwise it is that of a copy with all rows, if any.
   std::uint64_t inode = 0;
   std::optional<FeedState> feed;  // If set, it has only a name, a ticket and options beside this.
   FileBytes bytes;
@@ -162,13 +150,12 @@ struct SourceRecord {
   bool operator==(const SourceRecord&) const = default;
 };
 
-// What a partition that has taken rows of a file knows of its record, which a rescue may lose or put back.
+// Only in the entries of release 0.8.0: what a partition that has taken rows of a file knows of its record.
 struct SourceTrace {
   std::uint64_t key = 0;  // The source's id, or if the rows have keys a hash of its name and its first row.
   std::uint64_t generation = 0;
   std::uint64_t rows = 0;  // Known only if they have keys.
 
-  static SourceTrace of(const SourceRecord& record);
   auto operator<=>(const SourceTrace&) const = default;
 };
 using SourceTraces = std::vector<SourceTrace>;

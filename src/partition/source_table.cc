@@ -40,11 +40,6 @@ std::uint64_t hash_of_source_name(std::string_view name) {
   return hash;
 }
 
-SourceTrace SourceTrace::of(const SourceRecord& record) {
-  return {record.numbers_rows() ? record.ticket.id : hash_of_source_name(record.name) ^ record.first_row,
-          record.ticket.generation, record.rows};
-}
-
 std::shared_ptr<const rows::Shape> SourceTable::shape(rows::Shapes& shapes) {
   static const Schema kSchema{.columns = {{ColumnId(1), "name_hash"},
                                           {ColumnId(2), "first_row"},

@@ -1,7 +1,6 @@
 #include "cli/load/lost_ids.h"
 
 #include "ingest/formats/row_numbers.h"
-#include "ingest/sources/stray_rows.h"
 
 namespace th::load {
 namespace {

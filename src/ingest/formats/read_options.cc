@@ -69,20 +69,10 @@ bool parse_place(const std::string& text, SourcePlace& place) {
          absl::SimpleAtoi(parts[3], &place.after);
 }
 
-bool parse_turns(const std::string& text, Turns& turns) {
-  for (const absl::string_view one : absl::StrSplit(text, '_')) {
-    const std::vector<std::string> parts = absl::StrSplit(one, '.');
-    auto& [id, generation] = turns.emplace_back();
-    if (parts.size() != 2 || !absl::SimpleAtoi(parts[0], &id) || !absl::SimpleAtoi(parts[1], &generation)) return false;
-  }
-  return turns.size() <= FindSources::kMostAlike + 1;  // A deletion has those of a name, and of the files like it.
-}
-
 // What `load` tells a node of the file that a piece is from.
 bool set_of_piece(ReadOptions& options, const std::string& name, const std::string& value) {
   if (name == "skipped_lines") return options.piece = absl::SimpleAtoi(value, &options.skipped_lines);
   if (name == "place") return parse_place(value, options.place.emplace());
-  if (name == "turns") return parse_turns(value, options.turns);
   if (name == "sum_of_times") return absl::SimpleAtoi(value, &options.sum_of_times.emplace());
   if (name == "folders") options.folders = folder_values(value);
   return name == "folders" && !options.folders.empty() && options.folders.size() <= kMaxColumns;
@@ -176,12 +166,6 @@ FolderValues folder_values(std::string_view path) {
         value == "__HIVE_DEFAULT_PARTITION__" ? std::nullopt : std::optional(value);
   }
   return values;
-}
-
-std::string spell_turns(const Turns& turns) {
-  std::string text;
-  for (const auto& [id, generation] : turns) text += fmt::format("{}{}.{}", text.empty() ? "" : "_", id, generation);
-  return text;
 }
 
 std::string spell_place(const SourcePlace& place) {

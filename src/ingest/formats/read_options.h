@@ -33,8 +33,6 @@ struct SourcePlace {
 };
 // As the option `place` takes it.
 std::string spell_place(const SourcePlace& place);
-// As the option `turns` takes them.
-std::string spell_turns(const Turns& turns);
 
 // Values for the columns that a file lacks, by name, as folders such as country=DE/ give them. Nothing is null.
 using FolderValues = std::map<std::string, std::optional<std::string>>;
@@ -75,8 +73,6 @@ struct ReadOptions {
   // For a follower, which must read a key as it did for the rows that it has stored.
   bool dates_in_utc = false;  // `timezone` moves no date's midnight.
   bool old_feed = false;      // A release up to 0.7.0 began it, or may have had it since.
-  bool may_go_back = false;   // Such a release may yet take it over, and must then find the same keys.
-  bool unknown_zone = false;  // Stored keys may have been read in a zone that is not given.
   std::string old_version;    // The column that was its table's version_by then.
 
   // For a table that numbers its rows.
@@ -88,7 +84,6 @@ struct ReadOptions {
   bool piece = false;
   std::uint64_t skipped_lines = 0;  // Of the file, left out before the first row. Only errors use it.
   std::optional<SourcePlace> place;
-  Turns turns;
   std::optional<std::uint64_t> sum_of_times;  // As the sender read them, by its own rules for the zone.
 };
 

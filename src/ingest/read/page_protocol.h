@@ -19,7 +19,7 @@ struct PageRequest {
   PartitionId partition;
   Pin pin;
   PageQuestion question;
-  Since<2, bool> takes_half_copy;  // For a follower. See PartitionVersion::check_whole().
+  Since<2, bool> takes_half_copy;  // Only release 0.8.0 sets it, and it is ignored.
 };
 
 struct PageReply {

@@ -34,7 +34,6 @@ void TableReader::read(TableId table, PageRequest request, Done<PageReply> done)
     return done(fail(Code::bad_request, "unknown_partition", "there is no partition {}", request.partition));
   if (request.pin.node) return ask(table, std::move(request), std::move(done));
   PinTable pin{table, request.partition, env_.loop.random()};
-  pin.takes_half_copy.set(env_.level, *request.takes_half_copy);
   pinning_.ask(pin, env_.loop.now() + kAskTimeout,
                [this, table, request = std::move(request), done = std::move(done)](Result<Pinned> pinned) mutable {
                  if (!pinned) return done(std::unexpected(std::move(pinned).error()));
@@ -46,7 +45,7 @@ void TableReader::read(TableId table, PageRequest request, Done<PageReply> done)
 // A repeat gets a handle of its own, so that no handle ever names two versions.
 Result<TableReader::Pinned> TableReader::pin(const PartitionVersion& version, const PinTable& request,
                                              LeaderHint leader) {
-  if (!*request.takes_half_copy) TH_TRY(version.check_whole(request.table));
+  TH_TRY(version.check_whole(request.table));
   const rows::TableVersion& table = *TH_TRY(version.require(request.table));
   const std::scoped_lock lock(mutex_);
   if (pins_.size() >= kMostPins)

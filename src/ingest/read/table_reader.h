@@ -34,7 +34,7 @@ class TableReader {
     TableId table;
     PartitionId of;
     std::uint64_t nonce = 0;
-    Since<2, bool> takes_half_copy;
+    Since<2, bool> takes_half_copy;  // As in PageRequest.
 
     PartitionId partition() const { return of; }
     static bool is_large() { return false; }

@@ -10,13 +10,10 @@ struct FeedRequest {
   AdvanceFeed advance;        // What the batches before this one have achieved.
   std::uint32_t columns = 0;  // That the table had when the follower read it.
   ChangeBatch batch;
-  // In place of storing the batch, it fails with kOtherWriters if any partition may have rows of no source.
-  Since<2, bool> asks_for_writers;
-  Since<2, CopyStep> copy_step;  // Its end has no batch.
-  // A partition that has such rows by the time that it is to be emptied fails likewise. The others are emptied.
-  Since<2, bool> spares_other_rows;
-  // A clear without it is from a follower that knows only level 1. The node then asks and spares on its behalf.
-  Since<2, WatchStep> watch_step;
+  Since<2, bool> asks_for_writers;   // Only release 0.8.0 sets it.
+  Since<2, CopyStep> copy_step;      // Its end has no batch.
+  Since<2, bool> spares_other_rows;  // Like the first,
+  Since<2, WatchStep> watch_step;    // and so is this.
   Since<3, TransactionStep> transaction_step;
 
   // With no state to save and no change, it takes its ticket to every partition.

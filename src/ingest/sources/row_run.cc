@@ -38,16 +38,6 @@ void RowRun::append(const RowRun& next) {
   rows += next.rows;
 }
 
-void RowRun::put(std::uint64_t position, std::uint64_t row_hash) {
-  RowRun shifted{1, row_hash % kPrime};
-  shifted.append({rows - position, 0});
-  merge(shifted.hash);
-}
-
-void RowRun::merge(std::uint64_t other_hash) { hash = multiply_add(hash, 1, other_hash % kPrime); }
-
-std::uint64_t hash_difference(std::uint64_t whole, std::uint64_t part) { return (whole + kPrime - part) % kPrime; }
-
 RowHasher::RowHasher(const Schema& schema, std::size_t columns) {
   static_assert(kMaxColumns - 1 <= UINT8_MAX);
   for (std::size_t at = 0; at < std::min(columns, schema.columns.size()); ++at) {

@@ -11,14 +11,8 @@ struct RowRun {
   std::uint64_t hash = 0;
 
   void append(const RowRun& next);
-  // These two build the hash of `rows` in any order: from one row's, or from what other rows have added to it.
-  void put(std::uint64_t position, std::uint64_t row_hash);
-  void merge(std::uint64_t other_hash);
   bool operator==(const RowRun&) const = default;
 };
-
-// What RowRun::merge() must add to `part` to give `whole`.
-std::uint64_t hash_difference(std::uint64_t whole, std::uint64_t part);
 
 // Hashes rows as they were read, so a file's format and spelling do not count. Of a row with a key only that counts,
 // since it alone decides whether the row is stored twice.

@@ -2,10 +2,8 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
-#include "base/hash.h"
 #include "ingest/read/stored_rows.h"
 #include "ingest/sources/row_run.h"
-#include "ingest/sources/stray_rows.h"
 #include "ingest/write/stage_guard.h"
 #include "ingest/write/write.h"
 
@@ -16,60 +14,51 @@ constexpr std::size_t kMostKeyBytes = 4_MiB;  // Half a piece of a load, so they
 constexpr std::size_t kMostEqualRows = 65536;
 constexpr Duration kAskPatience = 10s;  // A core scans some hundred million rows in that time.
 
+// A node of release 0.8.0 may still ask on behalf of its own commands.
+bool is_of_old_command(const SweepSource& sweep) {
+  return *sweep.hashed_rows != 0 || sweep.known_ids->has_value() || *sweep.through != 0;
+}
+
 Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& request, LeaderHint leader) {
+  if (is_of_old_command(request.sweep)) return command_is_too_old();
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
-  SourceRows found{leader, 0};
   if (*request.sweep.counts_all) return SourceRows{leader, version.find(request.table)->live_rows()};
+  SourceRows found{leader, 0};
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   if (!numbering) return found;
   ScanSpec spec{request.table, schema.primary_key};
-  RowRun run{*request.sweep.hashed_rows};
   RowHasher hasher(schema, kMaxColumns);
   const std::vector<SoughtRow>& sought = *request.sweep.sought;
   std::vector<EqualRow> equal;
-  const std::optional<std::vector<std::uint64_t>>& known_ids = *request.sweep.known_ids;
-  std::optional<StrayRows> strays;
-  if (known_ids) strays.emplace(*known_ids);
-  const bool has_plain_rows = version.has_plain_rows(request.table);
   for (const Column& column : schema.columns) {
-    if ((run.rows > 0 || !sought.empty() || strays) && !contains(spec.columns, column.id))
-      spec.columns.push_back(column.id);
+    if (!sought.empty() && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
   }
   std::vector<std::size_t> positions;
   for (const ColumnId column : spec.columns) positions.push_back(position_of(schema, column));
   RowBatchBuilder keys(schema);
   std::vector<Value> row(schema.columns.size());
   std::vector<Value> as_read;
-  const auto hash_of_row = [&, numbers = *numbering] {
-    as_read = row;
-    as_read[numbers.row] = as_read[numbers.digest] = Value();
-    return hasher.hash_of({.numbered = true, .as_read = as_read});
-  };
   std::uint64_t count = 0;
   TH_TRY(visit_stored_rows(version, spec, nullptr, [&, numbers = *numbering](std::span<const Value> key) {
     for (std::size_t at = 0; at < key.size(); ++at) row[positions[at]] = key[at];
     const auto position = static_cast<std::uint64_t>(std::get<std::int64_t>(row[numbers.row]));
     const std::int64_t digest = std::get<std::int64_t>(row[numbers.digest]);
     if (equal.size() < kMostEqualRows && std::ranges::binary_search(sought, position, {}, &SoughtRow::position)) {
-      const SoughtRow stored{position, hash_of_row()};
+      as_read = row;
+      as_read[numbers.row] = as_read[numbers.digest] = Value();
+      const SoughtRow stored{position, hasher.hash_of({.numbered = true, .as_read = as_read})};
       const SoughtRow by_digest{position, static_cast<std::uint64_t>(digest)};
       if (std::ranges::binary_search(sought, stored) || std::ranges::binary_search(sought, by_digest))
-        equal.push_back({stored, digest, has_plain_rows});
+        equal.push_back({stored, digest});
     }
-    if (strays && strays->takes(position, digest)) strays->add({{position, hash_of_row()}, digest, has_plain_rows});
-    if (*request.sweep.through != 0 && position > *request.sweep.through) return true;
     if (digest != digest_of(request.sweep.ticket.id, position)) return true;
     ++count;
     if (request.sweep.deletes) keys.append(row);
-    row[numbers.digest] = Value();  // As in its file.
-    if (!*request.sweep.hashes_row) row[numbers.row] = Value();
-    if (run.rows > 0) run.put(position, hasher.hash_of({.numbered = true, .as_read = row}));
     found.more = keys.size_bytes() >= kMostKeyBytes;
     return !found.more;
   }));
   found.count = count;
-  found.hash.set(this_release().newest, run.hash);  // It is zero unless the request was of that level.
-  found.equal.set(this_release().newest, strays ? strays->rows() : std::move(equal));
+  found.equal.set(2, std::move(equal));
   found.primary_keys = std::move(keys).finish();
   return found;
 }
@@ -91,11 +80,6 @@ Proposal use_sources(Level level, TableId table, std::uint32_t partitions, Sourc
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome) {
   if (!outcome) return std::unexpected(outcome.error());
   return TH_TRY(decode<Result<SourceRecords>>(*outcome));
-}
-
-std::uint16_t mark_of_rescues(const Catalog& catalog) {
-  const std::vector<Member> lost = catalog.costly_losses();
-  return lost.empty() ? 0 : static_cast<std::uint16_t>(checksum(encode(lost)) % UINT16_MAX + 1);
 }
 
 Sources::Sources(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster)
@@ -140,7 +124,6 @@ void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> 
   reads_.ask(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
     if (!found) return done(std::unexpected(found.error()));
     Swept swept{found->count.value_or(0)};
-    swept.hash = found->hash;
     swept.equal = std::move(found->equal);
     const PartitionId next(request.partition().value + (found->more ? 0 : 1));
     if (next.value < cluster_.catalog()->partitions) swept.next = next;

@@ -17,8 +17,8 @@ Proposal use_sources(Level level, TableId table, std::uint32_t partitions, Sourc
                      const WriteId& write = {}, std::optional<std::uint64_t> losses = {});
 Result<SourceRecords> decode_sources(const Result<Bytes>& outcome);
 
-// Stands for the declared losses that may have taken acknowledged rows. It is zero if there is none.
-std::uint16_t mark_of_rescues(const Catalog& catalog);
+// Only such an id can be a file's. A body's is a hash.
+inline bool may_be_of_a_file(std::uint64_t id) { return id % 2 == 1; }
 
 // A row of a file, by its position and either its RowHasher::hash_of() or its digest.
 struct SoughtRow {
@@ -30,31 +30,28 @@ struct SoughtRow {
 struct EqualRow {
   SoughtRow sought;  // With its hash_of(), however it was found.
   std::int64_t digest = 0;
-  bool may_be_plain = false;  // Otherwise it surely came from a file or a feed, and not from a body.
+  bool may_be_plain = true;  // Only release 0.8.0 reads it.
 
   bool operator==(const EqualRow&) const = default;
 };
-inline constexpr std::size_t kMostSoughtRows = 4096;
-inline constexpr std::size_t kMostSweepBytes = 4_MiB;
-inline constexpr std::size_t kMostKnownIds = 400'000;  // They fit that.
+inline constexpr std::size_t kMostSoughtRows = 4096;  // They fit kMostSourceRequestBytes.
 
 // Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
 struct SweepSource {
   SourceTicket ticket;
   PartitionId partition;
   bool deletes = false;
-  Since<2, std::uint64_t> hashed_rows;      // Those of the source, if their values are to be hashed too.
-  Since<2, bool> hashes_row;                // Whether `_row` counts among those, as the file had it.
-  Since<2, std::vector<SoughtRow>> sought;  // Sorted. It also finds the equal rows of any source.
-  // Sorted. If set, it finds the last row of each other id that a file can have. See StrayRows.
-  Since<2, std::optional<std::vector<std::uint64_t>>> known_ids;
-  Since<2, std::uint64_t> through;  // If set, only the source's rows up to this position count.
-  Since<3, bool> counts_all;        // It only counts the partition's rows, of any source or none. That takes no scan.
+  Since<2, std::uint64_t> hashed_rows;                            // Only release 0.8.0 sets it,
+  Since<2, bool> hashes_row;                                      // and this.
+  Since<2, std::vector<SoughtRow>> sought;                        // Sorted. It also finds the equal rows of any source.
+  Since<2, std::optional<std::vector<std::uint64_t>>> known_ids;  // Likewise only of release 0.8.0,
+  Since<2, std::uint64_t> through;                                // and so is this.
+  Since<3, bool> counts_all;  // It only counts the partition's rows, of any source or none. That takes no scan.
 };
 struct Swept {
   std::uint64_t rows = 0;
   std::optional<PartitionId> next;  // To sweep. It is the same one if that may have more rows.
-  Since<2, std::uint64_t> hash;     // What these rows add to that of the source.
+  Since<2, std::uint64_t> hash;     // Unused, like that of SourceRows.
   Since<2, std::vector<EqualRow>> equal;
 };
 

@@ -1,4 +1,4 @@
-#include "partition/file_turns.h"
+#include "partition/turns.h"
 
 #include "base/codec.h"
 
@@ -21,14 +21,13 @@ Result<std::uint64_t> draw_turn(WriteMemory& writes, const DrawTurn& draw, std::
 }
 
 Result<bool> admit_turns(WriteMemory& writes, TableId table, std::span<const SourceTicket> turns, std::int64_t place) {
-  for (const auto& [file, generation] : turns) {
-    const WriteId id = id_of_note("turn", table, file);
+  for (const auto& [counter, turn] : turns) {
+    const WriteId id = id_of_note("turn", table, counter);
     const std::optional<Bytes> stored = TH_TRY(writes.recall(id));
     // The first turn ends no other, and so leaves no note.
     const std::uint64_t latest = stored ? TH_TRY(decode<std::uint64_t>(*stored)) : 1;
-    if (generation < latest) return false;
-    if (generation > latest)
-      TH_TRY(writes.put(id, encode(generation), writes.surely_after(kTurnRetention.count()), place));
+    if (turn < latest) return false;
+    if (turn > latest) TH_TRY(writes.put(id, encode(turn), writes.surely_after(kTurnRetention.count()), place));
   }
   return true;
 }
