@@ -8,7 +8,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} gives no metrics. Start it if it has stopped; `tallyhost status` says what is at risk."
-      # The nodes that still run then soon refuse a principal's token, so the rules below may have no series.
+      # The nodes that still run then soon take only the monitoring token, so the rules below may have no series.
       - alert: TallyhostNoMajority
         expr: avg by (job) (up{job=~"tallyhost.*"}) <= 0.5
         for: 1m
@@ -72,6 +72,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive lacks the last {{ $value | humanizeDuration }} of writes. Run `tallyhost status`."
+      - alert: TallyhostArchivePaused
+        expr: max by (job) (tallyhost_archive_paused) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No write reaches the archive since the data folders were adopted. Run `tallyhost status`."
       - alert: TallyhostArchiveLostFiles
         expr: max by (job) (tallyhost_archive_recent_loss) > 0
         labels: {severity: warning}

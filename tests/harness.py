@@ -293,16 +293,29 @@ class Cluster:
 
     @property
     def secret_token(self) -> str:
-        """A node that cannot check tokens shows its state only to this one. Nothing here sends it unasked."""
+        """A node that cannot check tokens shows its state only to this one."""
         secret = (self.dir / "secret").read_bytes().strip()
         return hmac.new(secret, b"tallyhost formation token", "sha256").hexdigest()
 
+    def _look(self, path: str, node: int | None) -> Response:
+        """As `tallyhost status --dir` does, it turns to the secret if the node cannot check the admin's token."""
+
+        def attempt() -> Response | None:
+            response = self.request("GET", path, node=node)
+            if response.retryable and response.json().get("reason") == "no_leader":
+                response = self.request("GET", path, node=node, token=self.secret_token)
+            return None if response.retryable else response
+
+        response = eventually(attempt, f"a final answer to GET {path}")
+        assert response is not None
+        return response
+
     def status(self, node: int | None = None) -> Any:
-        return self.retrying("GET", "/v1/cluster", node=node).ok()
+        return self._look("/v1/cluster", node).ok()
 
     def metric(self, name: str, node: int) -> float:
         """The sum over all labels of a metric, named without its prefix."""
-        lines = self.retrying("GET", "/metrics", node=node).body.decode().splitlines()
+        lines = self._look("/metrics", node).body.decode().splitlines()
         pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
         return sum(float(value) for series, value in pairs if series.split("{")[0] == f"tallyhost_{name}")
 

@@ -115,12 +115,11 @@ void consult_for_rescue(Cluster& cluster, Fn<void(bool)> done) {
   });
 }
 
-// An operator needs the cluster's state and metrics most while the catalog has no leader. They hold no rows or results.
-bool shows_state(const Endpoint& endpoint) { return contains(std::array{get_cluster, get_metrics}, endpoint.handler); }
-
-// The tokens of the nodes' secret open those too, since no catalog is needed to check them.
+// An operator needs the cluster's state and metrics most while the catalog has no leader. So the tokens of the nodes'
+// secret open those too, since no catalog is needed to check them.
 Need need_of(const Endpoint& endpoint, const HttpRequest& request, const Access& access) {
-  return shows_state(endpoint) && access.may_monitor(request) ? Need::nothing : endpoint.need;
+  const bool shows_state = contains(std::array{get_cluster, get_metrics}, endpoint.handler);
+  return shows_state && access.may_monitor(request) ? Need::nothing : endpoint.need;
 }
 
 bool is_call(const Endpoint& endpoint) { return endpoint.handler == call_service || endpoint.handler == call_query; }
@@ -274,10 +273,9 @@ void Api::retry_if_fresh_or_not(Exchange exchange) {
   parts_->shared.cluster.refresh(kRefreshTimeout, await<Result<>>(std::move(exchange), retry));
 }
 
-// Declaring a disk lost may be what gives the catalog a leader again, so it cannot wait for one, nor can a look at the
-// state.
+// Declaring a disk lost may be what gives the catalog a leader again, so it cannot wait for one.
 void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy copy) {
-  if (copy == Copy::unchecked && !shows_state(endpoint)) return retry_if_fresh_or_not(std::move(exchange));
+  if (copy == Copy::unchecked) return retry_if_fresh_or_not(std::move(exchange));
   // The disks that knew of this token's revocation may be the very ones that it declares lost.
   if (endpoint.handler == lose_node && !parts_->access.shows_secret(exchange.request)) {
     return parts_->shared.cluster.stand_in(await<bool>(std::move(exchange), [this](Exchange waited, bool vouched) {
@@ -290,14 +288,14 @@ void Api::retry_without_lease(Exchange exchange, const Endpoint& endpoint, Copy 
   }
   auto go_on = await<bool>(std::move(exchange), [this](Exchange waited, bool consulted) {
     if (consulted) return dispatch(std::move(waited), Copy::consulted);
-    waited.respond(turn_away(waited.request,
-                             {Code::unavailable, "no_leader",
-                              "this node has no recent word of the catalog's leader, so it cannot tell whether the "
-                              "token has been revoked; `tallyhost status --secret-file` shows its state"}));
+    waited.respond(turn_away(
+        waited.request,
+        {Code::unavailable, "no_leader",
+         "this node has no recent word of the catalog's leader, so it cannot tell whether the "
+         "token has been revoked; `tallyhost status --secret-file` and the monitoring token open its state"}));
   });
   if (endpoint.handler == lose_node) return consult_for_rescue(parts_->shared.cluster, std::move(go_on));
-  shows_state(endpoint) ? parts_->shared.cluster.consult(std::move(go_on))
-                        : parts_->shared.cluster.stand_in(std::move(go_on));
+  parts_->shared.cluster.stand_in(std::move(go_on));
 }
 
 void Api::dispatch(Exchange exchange, Copy copy) {

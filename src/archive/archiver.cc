@@ -22,6 +22,8 @@ constexpr Duration kLongestBase = 24h;
 constexpr Duration kLossShownFor = 24h;  // A new base may be whole before anyone has looked.
 constexpr const char* kAdviceOnALostPlace =
     "; bring the archive back there, or run `tallyhost archive stop --abandon` and start a new one";
+constexpr const char* kPaused =
+    "it is paused, as this may be a copy of a cluster whose data folders were adopted with --original-is-gone";
 
 // A new keeper learns how far the archive goes only from its head.
 bool is_lag_unknown(const ArchiveReport& report) { return !report.until_us; }
@@ -57,6 +59,13 @@ std::unexpected<Error> out_of_reach(std::string_view why) {
 
 std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
   if (!report) return {{"warning", "No node keeps the archive", "It goes on once the catalog has a leader."}};
+  if (*report->is_paused) {
+    return {
+        {"critical", "The archive is not being written: " + report->trouble,
+         fmt::format("If the original cluster is gone for good, run: tallyhost archive start {}. If this is a copy, "
+                     "run: tallyhost archive stop --abandon",
+                     catalog.archive)}};
+  }
   const bool is_stuck = is_lag_unknown(*report) && !report->trouble.empty();
   if (!is_stuck && Duration(report->lag_us) <= kNotableLag) return {};
   const std::string what = is_lag_unknown(*report)
@@ -76,9 +85,14 @@ std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<Ar
 }  // namespace
 
 Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store)
-    : context_(context), blobs_(blobs), open_store_(std::move(open_store)), timer_(context.env.loop) {
+    : context_(context),
+      blobs_(blobs),
+      open_store_(std::move(open_store)),
+      adoption_(context),
+      timer_(context.env.loop) {
   serve_logs(context);
   context.bus.serve<VisitArchive>([this](NodeId /*from*/, const VisitArchive& visit, Done<> done) {
+    adoption_.end_doubt();  // A visit comes from `archive start`, or from a keeper that is in no doubt.
     if (visit.place == place_ && std::exchange(ousted_, 0) > kMostOusted) retry_at_ = context_.env.loop.now();
     const Label label{context_.cluster.catalog()->cluster, context_.env.loop.random()};
     const auto work = [label, claims = visit.claims](ObjectStore& store) -> Result<> {
@@ -169,15 +183,23 @@ void Archiver::tick() {
     retry_at_ = check_at_ = covered_at_ = now;
   }
   if (writer_) watch_writer();
-  if (!writer_ && !place_.empty() && now >= retry_at_) {
-    const Result<Place> opened = open(place_);
-    report_.encrypted = opened && opened->is_encrypted();
-    const Writer::Forerunners before{.were_alone = report_.epoch && ousted_ == 0, .may_put_head = head_may_be_late_};
-    opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened, before)) : give_up(opened.error());
+  if (!place_.empty() && adoption_.is_in_doubt()) {
+    give_up({Code::conflict, "adopted", kPaused});
+  } else if (!place_.empty()) {
+    if (!writer_ && now >= retry_at_) begin_writer();
+    if (now >= check_at_) check_successors();
   }
-  if (!place_.empty() && now >= check_at_ && context_.env.level >= 2) check_successors();
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });
+}
+
+void Archiver::begin_writer() {
+  // Its first point would be undated for nothing.
+  if (!context_.cluster.confirms_time(0, 0).has_value()) return;
+  const Result<Place> opened = open(place_);
+  report_.encrypted = opened && opened->is_encrypted();
+  const Writer::Forerunners before{.were_alone = report_.epoch && ousted_ == 0, .may_put_head = head_may_be_late_};
+  opened ? void(writer_ = std::make_unique<Writer>(context_, blobs_, *opened, before)) : give_up(opened.error());
 }
 
 void Archiver::watch_writer() {
@@ -188,11 +210,13 @@ void Archiver::watch_writer() {
     // A new keeper knows the lag only by the time of day.
     if (!report_.until_us)
       covered_at_ = std::min(covered_at_, loop.now() - Duration(loop.wall_us() - head->spans.back().until.time_us));
-    report_.from_us = head->spans.front().from.time_us;
+    const auto whole = std::ranges::find(head->spans, false, &Span::has_lost);
+    report_.from_us = whole == head->spans.end() ? std::nullopt : std::optional(whole->from.time_us);
     report_.until_us = head->spans.back().until.time_us;
   }
   const bool has_lost = head && head->loss && Duration(loop.wall_us() - head->loss->found_us) < kLossShownFor;
   if (head) report_.loss = has_lost ? head->loss->what : "";
+  report_.is_undated.set(context_.env.level, writer_->is_undated());
   covered_at_ = writer_->covered_at().value_or(covered_at_);
   report_.following = writer_->covered_at() && head->growing;
   // Not a predecessor's: after all nodes have restarted, new writes may have earlier epochs than that.
@@ -235,6 +259,7 @@ void Archiver::give_up(const Error& cause) {
 std::optional<ArchiveReport> Archiver::report() const {
   if (place_.empty() || place_ != context_.cluster.catalog()->archive) return std::nullopt;
   ArchiveReport report = report_;
+  report.is_paused.set(context_.env.level, adoption_.is_in_doubt());
   report.lag_us = (context_.env.loop.now() - covered_at_).count();
   return report;
 }
@@ -246,6 +271,8 @@ void Archiver::export_lag() const {
                                              : static_cast<double>(shown.lag_us) / 1e6);
   context_.env.metrics.gauge("archive_recent_loss", "1 for a day after something went missing from the archive.")
       .Set(shown.loss.empty() ? 0 : 1);
+  context_.env.metrics.gauge("archive_paused", "1 while the archive waits for `archive start`, after an adoption.")
+      .Set(report() && adoption_.is_in_doubt() ? 1 : 0);
 }
 
 Result<> check_purgeable(const std::optional<ArchiveReport>& report) {
@@ -265,6 +292,11 @@ std::vector<Problem> diagnose(const Catalog& catalog, const std::optional<Archiv
                      catalog.archive)});
   }
   if (!report || !report->following) return problems;
+  if (*report->is_undated) {
+    problems.push_back({"warning", "The archive cannot date the latest writes, as too few clocks agree",
+                        "It keeps them, but `restore --to` will refuse these times. Set the nodes' clocks right, and "
+                        "start the nodes that are away."});
+  }
   for (const auto& [node, why] : *report->unfit) {
     problems.push_back({"warning", fmt::format("Node {} could not take the archive over: {}", node, why),
                         fmt::format("A failover would stop the archive. Give that node the same key and the same {} as "

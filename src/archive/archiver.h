@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/adoption.h"
 #include "archive/log_reading.h"
 #include "archive/place.h"
 #include "cluster/status/diagnosis.h"
@@ -25,6 +26,7 @@ class Archiver {
 
  private:
   void tick();
+  void begin_writer();
   void watch_writer();
   void check_successors();
   void give_up(const Error& cause);
@@ -35,6 +37,7 @@ class Archiver {
   Context context_;
   deploy::Blobs& blobs_;
   const StoreOpener open_store_;
+  Adoption adoption_;
   std::map<std::string, std::shared_ptr<Place::Calls>> calls_;  // By place.
   Timer timer_;
 

@@ -1,5 +1,6 @@
 #include "archive/audit.h"
 
+#include "base/contains.h"
 #include "catalog/commands.h"
 #include "catalog/machine.h"
 
@@ -58,6 +59,31 @@ Result<Lack> Audit::step(ObjectStore& store, const Head& head, const std::set<Di
   Lack lack = TH_TRY(read_on(store, head, modules));
   lack.spares_latest = lack.span && *lack.span + 1 < head.spans.size() && !latest_needs(lack.what, head, modules);
   return lack;
+}
+
+Result<std::size_t> Audit::find_first_whole(ObjectStore& store, const Head& head, const std::string& lost) {
+  for (std::size_t at = 0; at < head.spans.size(); ++at) {
+    if (head.spans[at].has_lost) continue;
+    const Result<Names> needs = list_needs(store, head, head.spans[at]);
+    if (is_lost(needs) || contains(TH_TRY(needs), lost)) continue;
+    if (TH_TRY(count_present(store, *needs)) == needs->size()) return at;
+  }
+  return head.spans.size();
+}
+
+Result<Names> Audit::list_needs(ObjectStore& store, const Head& head, const Span& span) {
+  Names names;
+  std::set<Digest> modules;
+  for (const Object& file : objects_of(span, TH_TRY(read<Base>(store, name_in(kBases, span.base))), {})) {
+    names.push_back(file.name);
+    if (file.is_catalog) modules = TH_TRY(check(store, file));
+  }
+  for (std::uint64_t number = span.first_segment; number < span.end_segment; ++number) {
+    names.push_back(head.segment_name(number));
+    if (number < span.from_segment) modules.merge(TH_TRY(check(store, {names.back()})));
+  }
+  std::ranges::transform(modules, std::back_inserter(names), artifact_name);
+  return names;
 }
 
 // Spans share blocks, modules, and the segments that were written while a base was copied.

@@ -16,6 +16,7 @@ struct Lack {
   std::string what;                 // Empty if all is well.
   std::optional<std::size_t> span;  // The place of one that needs it.
   bool spares_latest = false;       // The last span does without it.
+  std::size_t first_whole = 0;      // The spans before this place lack something too.
 };
 
 // Looks whether the store still has what restores need. A step's cost does not grow with the archive: it lists the
@@ -28,6 +29,9 @@ class Audit {
 
   // `head` is growing, and was the last to be stored.
   Result<Lack> step(ObjectStore& store, const Head& head, const std::set<Digest>& modules);
+  // After a loss, which seldom comes alone: the place of the first span that is not known to lack anything, does not
+  // need the `lost` object, and has all its files. The number of spans if there is none.
+  Result<std::size_t> find_first_whole(ObjectStore& store, const Head& head, const std::string& lost);
 
  private:
   // A file of a base, a module, or else a segment.
@@ -43,6 +47,8 @@ class Audit {
   bool latest_needs(const std::string& name, const Head& head, const std::set<Digest>& modules) const;
   // Returns the modules that the object names, which a restore that uses it may need.
   Result<std::set<Digest>> check(ObjectStore& store, const Object& object);
+  // Those that a restore to the span's first time reads, and its later segments.
+  Result<std::vector<std::string>> list_needs(ObjectStore& store, const Head& head, const Span& span);
   static std::vector<Object> objects_of(const Span& span, const Base& base, const std::set<Digest>& modules);
 
   Epoch base_;

@@ -30,6 +30,7 @@ Lack audit_with_damage_in(const std::string& damaged) {
   for (int step = 0; step < 3 && lack.what.empty(); ++step) lack = audit.step(store, head, {}).value();
   EXPECT_EQ(lack.what, damaged);
   EXPECT_EQ(lack.span, 0U);
+  EXPECT_EQ(audit.find_first_whole(store, head, damaged), lack.spares_latest ? 1U : 2U);
   return lack;
 }
 

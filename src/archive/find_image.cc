@@ -12,7 +12,8 @@ namespace {
 
 constexpr double kSkewUs = 500'000;  // By which a right date may lie outside the points around it.
 
-std::string list_times(const std::vector<Span>& spans) {
+std::string list_times(std::vector<Span> spans) {
+  if (!std::ranges::all_of(spans, &Span::has_lost)) std::erase_if(spans, std::mem_fn(&Span::has_lost));
   std::string text = format_timestamp(spans.front().from.time_us);
   for (std::size_t at = 1; at < spans.size(); ++at) {
     if (spans[at].from.epoch == spans[at - 1].until.epoch) continue;
@@ -55,12 +56,13 @@ Result<Segment> with_advice(Result<Segment> segment, const Span& span, Point rea
   return segment;
 }
 
-// Two points in a row, and the places of the segments between them among those of their span.
+// Two dated points in a row, and the places of the segments between them among those of their span.
 struct Interval {
   Point before;
   Point after;
   std::size_t first = 0;
   std::size_t end = 0;
+  bool is_undated = false;  // Undated points lie between them, or are the span's first or last.
 
   double length_us() const { return static_cast<double>(after.time_us) - static_cast<double>(before.time_us); }
   // Whether the clocks were put forward in it, or no node ran.
@@ -71,28 +73,46 @@ struct Interval {
   }
 };
 
+// Whether the span begins with an undated point. That has a segment.
+Result<bool> begins_undated(ObjectStore& store, const Span& span, const std::vector<std::string>& segments) {
+  const std::size_t earlier = span.from_segment - span.first_segment;
+  if (earlier == 0 || earlier > segments.size()) return false;
+  const Segment segment = TH_TRY(read<Segment>(store, segments[earlier - 1]));
+  return *segment.is_undated && segment.point && segment.point->epoch == span.from.epoch;
+}
+
 // If most clocks were wrong for a while, they have passed the time more than once. The last time counts, unless they
 // only leapt over it. Damage beyond the interval does no harm.
 Result<Interval> find_interval(ObjectStore& store, const Span& span, const std::vector<std::string>& segments,
                                std::int64_t time_us) {
   std::optional<Interval> found;
   Interval last{.after = span.from, .end = span.from_segment - span.first_segment};
+  bool is_undated = TH_TRY(begins_undated(store, span, segments));
   const auto reach = [&](Point point, std::size_t end) {
-    last = {last.after, point, last.end, end};
+    last = {last.after, point, last.end, end, std::exchange(is_undated, false)};
     if (time_us < last.before.time_us || time_us >= point.time_us) return;
-    if (!found || !last.leaps() || last.length_us() < found->length_us()) found = last;
+    if (!found || last.is_undated || !last.leaps() || last.length_us() < found->length_us()) found = last;
   };
   SegmentReader reader(store, std::span(segments).subspan(std::min(last.end, segments.size())));
   for (std::size_t at = last.end; at < segments.size(); ++at) {
     const Result<Segment> segment = with_advice(reader.next(), span, last.after);
     if (found && is_lost(segment)) return *found;
     if (!segment) return std::unexpected(segment.error());
-    if (segment->point) reach(*segment->point, at + 1);
+    is_undated = is_undated || *segment->is_undated;
+    if (segment->point && !*segment->is_undated) reach(*segment->point, at + 1);
   }
   reach(span.until, segments.size());
   if (found) return *found;
   return fail(Code::bad_request, "no_such_time", "it does not hold {}, as the clocks were wrong then",
               format_timestamp(time_us));
+}
+
+std::unexpected<Error> undated(const Interval& interval, std::int64_t time_us) {
+  return fail(Code::bad_request, "undated",
+              "it cannot tell what was written by {}, as the nodes' clocks disagreed around then; restore the state "
+              "before that stretch with --to {}, or the one after it with --to {}",
+              format_timestamp(time_us), format_timestamp(interval.before.time_us),
+              format_timestamp(interval.after.time_us));
 }
 
 // The cut ends with the last command that is dated no later than the time. Epochs jump, so the points alone cannot tell
@@ -181,6 +201,7 @@ Result<Image> find_image(ObjectStore& store, std::optional<std::int64_t> time_us
       image.segments.resize(interval.first);
       image.through = interval.before.epoch;
     } else {
+      if (interval.is_undated) return undated(interval, image.time_us);
       image.segments.resize(interval.end);
       image.through = TH_TRY(choose_epoch(store, image.segments, interval, image.time_us));
     }

@@ -38,6 +38,7 @@ struct Base {
 struct Segment {
   std::vector<LogPage> pages;
   std::optional<Point> point;  // If the round reached its epoch in every group.
+  Since<3, bool> is_undated;   // The point's time is a guess. Such a point always gets a segment.
 };
 
 // The times that one base can be restored to.

@@ -1,5 +1,7 @@
 #include "archive/writer.h"
 
+#include <ranges>
+
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
@@ -198,6 +200,7 @@ void Writer::audit(Epoch epoch, Task then) {
         } else if (head.growing) {
           lack = TH_TRY(audit->step(store, head, modules));
         }
+        if (!lack.what.empty()) lack.first_whole = TH_TRY(audit->find_first_whole(store, head, lack.what));
         // Last, because a folder that is not mounted lacks everything and has lost nothing.
         TH_TRY(check_label(store, label, writer));
         return lack;
@@ -205,7 +208,8 @@ void Writer::audit(Epoch epoch, Task then) {
       [this, epoch, then = std::move(then)](const Lack& lack) mutable {
         if (lack.what.empty()) return then();
         if (lack.span) head_.spans[*lack.span].has_lost = true;
-        if (lack.spares_latest) {
+        for (Span& span : head_.spans | std::views::take(lack.first_whole)) span.has_lost = true;
+        if (lack.spares_latest && lack.first_whole < head_.spans.size()) {
           note_loss(lack.what);
           return then();
         }
@@ -307,14 +311,29 @@ void Writer::take(Epoch epoch, Reading reading) {
     }
     if (page->through > page->after) segment.pages.push_back(*std::move(page));
   }
-  if (!segment.pages.empty()) keep_idle_point();
-  const auto name = segment.pages.empty() ? std::nullopt : std::optional(head_.segment_name(head_.segments++));
-  if (trouble_.empty() && !has_more) extend(segment.point.emplace(reading.point_at(epoch)));
+  if (trouble_.empty() && !has_more) segment.point = reading.point_at(epoch);
+  const bool is_stored = (segment.point && date(segment)) || !segment.pages.empty();
+  if (is_stored) keep_idle_point();
+  const auto name = is_stored ? std::optional(head_.segment_name(head_.segments++)) : std::nullopt;
+  if (segment.point) extend(*segment.point);
   if (name && segment.point) stored_point_ = epoch;
   const Duration pause = has_more ? 0us : trouble_.empty() ? kRoundInterval : kRetryPause;
   wanted_artifacts_.merge(listed_modules(*context_.cluster.catalog()));
   store_artifacts(
       [this, segment = std::move(segment), name, pause]() mutable { store_round(std::move(segment), name, pause); });
+}
+
+// Returns whether even an idle round needs its segment: that of an undated point, or of the one that ends the stretch.
+bool Writer::date(Segment& segment) {
+  if (context_.env.level < 3) return false;
+  std::int64_t& time_us = segment.point->time_us;
+  const std::int64_t last_us = head_.growing ? head_.spans.back().until.time_us : time_us;
+  const std::int64_t present_us = time_us + (context_.env.loop.now() - round_began_).count();
+  const bool is_undated = context_.cluster.confirms_time(present_us, last_us) != true;
+  segment.is_undated.set(context_.env.level, is_undated);
+  // A slow guess must not hide the dated times before it.
+  if (is_undated) time_us = std::max(time_us, last_us + 1);
+  return std::exchange(is_undated_, is_undated) != false || is_undated;
 }
 
 // An idle round leaves its point only in the head. The last one gets a segment of its own before any new command does,

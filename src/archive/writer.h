@@ -52,6 +52,7 @@ class Writer {
   std::string trouble() const;
   // The archive may hold what a purge has erased.
   bool has_missed_purge() const { return has_missed_purge_; }
+  bool is_undated() const { return is_undated_.value_or(false); }
   bool may_meet_late_head() const { return forerunners_.may_put_head && !has_stored_head_; }
   // A purge has its base, and only the older objects have yet to go.
   bool is_dropping() const { return !purges_before_removal_.empty(); }
@@ -72,6 +73,7 @@ class Writer {
   void take(Epoch epoch, Reading reading);
   void break_off(std::string_view why, bool is_planned);
   void note_loss(std::string what);
+  bool date(Segment& segment);
   void keep_idle_point();
   void extend(Point point);
   void store_artifacts(Task then);
@@ -98,8 +100,9 @@ class Writer {
   bool has_stored_head_ = false;  // No late head of a predecessor counts any more.
   StrayEras stray_eras_;
   bool found_old_head_ = false;
-  bool may_have_rival_ = false;  // The head that it found is recent, and is not known to be of this cluster's logs.
-  Epoch stored_point_;           // The latest that this writer has put into a segment.
+  bool may_have_rival_ = false;     // The head that it found is recent, and is not known to be of this cluster's logs.
+  std::optional<bool> is_undated_;  // The latest point. Unknown while that is a predecessor's.
+  Epoch stored_point_;              // The latest that this writer has put into a segment.
   std::optional<std::pair<std::string, Segment>> idle_segment_;  // For the next store_round(), with its name.
   Instant round_began_;
   Instant sweep_at_;

@@ -57,7 +57,8 @@ Result<> await_service(LocalCluster& cluster) {
   const auto deadline = Clock::now() + kUpPatience;
   TH_TRY(await_formation(cluster, deadline));
   const std::vector<ClusterFile::Node>& nodes = cluster.file().nodes;
-  Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
+  const std::string token = monitoring_token(TH_TRY(read_secret_file(cluster.secret_file())));
+  Client client = TH_TRY(Client::open({.dir = cluster.dir(), .token = token}));
   std::optional<Clock::time_point> led_at;
   return keep_trying(cluster, deadline, [&]() -> Result<> {
     const ClusterView view = TH_TRY(view_cluster(client, kRequestPatience));

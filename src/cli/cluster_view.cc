@@ -47,7 +47,8 @@ ClusterView parse(const Json& json) {
       return archive.at(name).is_null() ? otherwise : archive.at(name).get<decltype(otherwise)>();
     };
     view.archive = {archive.at("destination"),     archive.at("following"), Duration(field("lag_us", std::int64_t{0})),
-                    field("until", std::string()), archive.at("trouble"),   field("encrypted", false)};
+                    field("until", std::string()), archive.at("trouble"),   field("encrypted", false),
+                    field("from", std::string())};
   }
   for (const Json& source : json.value("sources", Json::array())) {
     view.sources.push_back(

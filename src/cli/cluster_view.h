@@ -34,6 +34,7 @@ struct ClusterView {
     std::string until;  // Empty while it has no base.
     std::string trouble;
     bool encrypted = false;
+    std::string from;  // Empty while it has no base, or has lost files of all.
   };
 
   std::uint64_t version = 0;  // Of the catalog of the node that answered.

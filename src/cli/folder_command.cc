@@ -23,8 +23,10 @@ Result<> release(const Arguments& arguments) {
 }
 
 Result<> adopt(const Arguments& arguments) {
-  TH_TRY(adopt_data_folder(arguments.folder, arguments.original_is_gone));
+  TH_TRY(adopt_data_folder(arguments.folder, arguments.original_is_gone ? Original::gone : Original::released));
   fmt::print("{} now belongs to the machine that next starts its node.\n", arguments.folder);
+  if (arguments.original_is_gone)
+    fmt::print("If all folders of a cluster are adopted like this, its archive waits for `tallyhost archive start`.\n");
   return {};
 }
 

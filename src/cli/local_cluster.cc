@@ -239,8 +239,7 @@ Result<std::vector<ClusterFile::Node>> LocalCluster::start(const std::vector<Nod
   if (copied_ || readdressed_) TH_TRY(write_private_file(secret_file(), make_secret() + "\n"));
   if (std::exchange(copied_, false)) {
     if (has_original_) TH_TRY(write_private_file(copy_mark(), ""));
-    for (const auto& node : file_.nodes)
-      TH_TRY(unless_empty(adopt_data_folder(node.data_dir, /*original_is_gone=*/true)));
+    for (const auto& node : file_.nodes) TH_TRY(unless_empty(adopt_data_folder(node.data_dir, Original::local_one)));
   }
   setenv(kCopyMarkVariable, copy_mark().c_str(), 1);  // NOLINT(concurrency-mt-unsafe): the command has one thread.
   // Unlike its nodes, this folder knows that the cluster has never grown.

@@ -12,6 +12,7 @@ namespace th {
 namespace {
 
 constexpr Duration kPatience = 5s;
+constexpr Duration kLeaseWait = 1s;  // Only a principal's token shows the counts of rows.
 
 std::string readable_size(std::uint64_t bytes) {
   auto amount = static_cast<double>(bytes) / 1024;
@@ -50,6 +51,7 @@ void print(const ClusterView& view) {
                archive->until.empty()
                    ? "is not known to have a whole base yet"
                    : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until), archive->lag / 1.0s));
+    if (!archive->from.empty()) fmt::print("Its first time is {}.\n", printable(archive->from));
   }
   if (!view.sources.empty()) fmt::print("\n");
   for (const FeedReport& feed : view.sources) {
@@ -70,16 +72,16 @@ struct Arguments {
 };
 
 // A node that is cut off from the others sees no leaders, and would blame them.
-Result<ClusterView> widest_view(Client& client) {
+Result<ClusterView> widest_view(Client& client, Duration patience) {
   constexpr std::size_t kMostAsked = 5;
-  ClusterView best = TH_TRY(view_cluster(client, kPatience));
+  ClusterView best = TH_TRY(view_cluster(client, patience));
   const std::string first = client.url();
   std::string from = first;
   for (std::size_t asked = 1; asked < std::min(client.node_count(), kMostAsked) && best.leaderless > 0; ++asked) {
     const auto reached = static_cast<std::size_t>(std::ranges::count(best.nodes, true, &ClusterView::Node::reachable));
     if (2 * reached > best.nodes.size()) break;
     client.move_on();
-    Result<ClusterView> other = view_cluster(client, kPatience);
+    Result<ClusterView> other = view_cluster(client, patience);
     if (!other || client.url() == first) break;
     if (other->leaderless >= best.leaderless) continue;
     best = *std::move(other);
@@ -89,18 +91,19 @@ Result<ClusterView> widest_view(Client& client) {
   return best;
 }
 
-Result<ClusterView> view_by(ClientOptions options, const std::string& secret_file) {
+Result<ClusterView> view_by(ClientOptions options, const std::string& secret_file, Duration patience = kPatience) {
   if (!secret_file.empty()) {
     options.token_file.clear();
     options.token = monitoring_token(TH_TRY(read_secret_file(secret_file)));
   }
   Client client = TH_TRY(Client::open(options));
-  return widest_view(client);
+  return widest_view(client, patience);
 }
 
 Result<> status(const Arguments& arguments) {
-  Result<ClusterView> seen = view_by(arguments.client, arguments.secret_file);
-  if (!seen && seen.error().reason == "no_leader" && !arguments.client.dir.empty())
+  const bool knows_secret = arguments.secret_file.empty() && !arguments.client.dir.empty();
+  Result<ClusterView> seen = view_by(arguments.client, arguments.secret_file, knows_secret ? kLeaseWait : kPatience);
+  if (!seen && knows_secret && seen.error().code == Code::unavailable)
     seen = view_by(arguments.client, arguments.client.dir + "/secret");
   const ClusterView view = TH_TRY(std::move(seen));
   if (arguments.json) {

@@ -102,6 +102,10 @@ bool Cluster::holds_lease() const { return parts_->lease.held(); }
 void Cluster::stand_in(Fn<void(bool)> done) { parts_->lease.stand_in(std::move(done)); }
 void Cluster::consult(Fn<void(bool)> done) { parts_->lease.consult(std::move(done)); }
 
+std::optional<bool> Cluster::confirms_time(std::int64_t time_us, std::int64_t since_us) const {
+  return parts_->governor.confirms_time(time_us, since_us);
+}
+
 Router& Cluster::router() { return parts_->router; }
 Proposer& Cluster::proposer() { return parts_->proposer; }
 LoadMeter& Cluster::meter() { return parts_->meter; }

@@ -51,6 +51,10 @@ class Cluster {
   // For a node that is dead or removed: takes the copy of a node that holds a lease now, and says whether it found one.
   void stand_in(Fn<void(bool)> done);
 
+  // On the catalog's leader: whether `time_us` is known to be the time of day, and the clocks have left no doubt since
+  // `since_us`. Nothing until it has compared them.
+  std::optional<bool> confirms_time(std::int64_t time_us, std::int64_t since_us) const;
+
   Router& router();
   Proposer& proposer();
   LoadMeter& meter();

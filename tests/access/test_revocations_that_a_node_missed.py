@@ -156,9 +156,10 @@ def test_a_rescue_that_did_nothing_ends_no_token(
     assert cluster.retrying("GET", "/v1/tables", token=token, node=kept).status == 200
 
 
-@pytest.mark.xfail(reason="an old copy of a disk looks like a rebooted one", raises=AssertionError, strict=True)
 def test_an_old_copy_vouches_for_no_token(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, token = beside_an_old_copy(start_cluster, tmp_path)
-    for _ in range(20):
-        assert cluster.request("GET", "/v1/cluster", token=token, node=3).status != 200
-        time.sleep(0.5)
+    for _ in range(10):  # A refusal takes half a second.
+        for path in ("/v1/cluster", "/metrics"):
+            refusal = cluster.request("GET", path, token=token, node=3)
+            assert refusal.status == 503 and "--secret-file" in refusal.json()["detail"]
+    assert cluster.request("GET", "/v1/cluster", token=cluster.secret_token, node=3).status == 200

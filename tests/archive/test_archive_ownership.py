@@ -13,7 +13,7 @@ import pytest
 from archives import rows_of
 from conftest import StartCluster
 from harness import TALLYHOST, Cluster, eventually, tallyhost
-from test_archive import archived, note, restored
+from test_archive import archived, files_in, note, restored
 
 
 def test_a_repeated_start_labels_no_empty_mount_point(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -186,11 +186,16 @@ def test_a_moved_cluster_keeps_its_archive(start_cluster: StartCluster, tmp_path
 def adopted(folder: Path) -> Iterator[Cluster]:
     """Starts a copy of a cluster's folder as if its data had been moved by hand, so that it knows of no original."""
     settings = json.loads((folder / "cluster.json").read_text())
-    settings["nodes"][0]["data_dir"] = str(folder / "node-1")
+    for node in settings["nodes"]:
+        node["data_dir"] = str(folder / f"node-{node['id']}")
+        tallyhost("folder", "adopt", node["data_dir"], "--original-is-gone")
     (folder / "cluster.json").write_text(json.dumps(settings))
-    tallyhost("folder", "adopt", folder / "node-1", "--original-is-gone")
     with contextlib.closing(Cluster(folder)) as copy:
         yield copy.up()
+
+
+def start_by_mistake(copy: Cluster, folder: Path) -> None:
+    copy.retrying("PUT", "/v1/archive", {"destination": str(folder)}).ok()
 
 
 def test_a_copy_by_hand_leaves_a_running_archive_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -202,6 +207,7 @@ def test_a_copy_by_hand_leaves_a_running_archive_alone(start_cluster: StartClust
     source.cli("archive", "start", folder)
     with adopted(tmp_path / "copy") as copy:
         copy.insert("notes", [note(2)])
+        start_by_mistake(copy, folder)
         eventually(lambda: "another node writes it" in copy.log(1) or "has lost" in copy.log(1), "its first writer")
         assert "has lost" not in copy.log(1) and "a copy of this cluster" in copy.status()["archive"]["trouble"]
         assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
@@ -215,13 +221,13 @@ def test_a_copy_with_all_logs_leaves_a_running_archive_alone(start_cluster: Star
     source.resume(1)
     with adopted(tmp_path / "copy") as copy:
         copy.insert("notes", [note(2)])
+        start_by_mistake(copy, folder)
         eventually(lambda: "another node writes it" in copy.log(1) + source.log(1), "one of the two to give way")
         assert any(head.exists() for head in heads)
         assert rows_of(restored(start_cluster, folder)) == [note(0)]
 
 
 def test_a_cluster_says_that_a_copy_has_taken_its_archive(start_cluster: StartCluster, tmp_path: Path) -> None:
-    """A copy that starts first cannot be told from a cluster that has moved."""
     source = archived(start_cluster, folder := tmp_path / "archive")
     source.stop(1)
     shutil.copytree(source.dir, tmp_path / "copy")
@@ -235,15 +241,73 @@ def test_a_cluster_says_that_a_copy_has_taken_its_archive(start_cluster: StartCl
     assert rows_of(restored(start_cluster, folder)) == [note(0)]
 
 
-@pytest.mark.xfail(reason="a copy that starts first looks like a moved cluster", raises=AssertionError, strict=False)
+def await_pause(cluster: Cluster) -> None:
+    def is_paused() -> bool:
+        problems = cluster.status()["problems"]
+        return any(one["severity"] == "critical" and "tallyhost archive start" in one["advice"] for one in problems)
+
+    eventually(is_paused, "the pause")
+
+
 def test_a_copy_by_hand_leaves_a_stopped_clusters_archive_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
     source = archived(start_cluster, folder := tmp_path / "archive")
     source.stop(1)
+    before = {path: path.read_bytes() for path in files_in(folder)}
     shutil.copytree(source.dir, tmp_path / "copy")
     with adopted(tmp_path / "copy") as copy:
+        copy.stop(1)
+        copy.start(1)
         copy.insert("notes", [note(2)])
-        copy.cli("archive", "stop", check=False)
+        await_pause(copy)
+        assert copy.metric("archive_paused", 1) == 1
+        assert "--abandon" in copy.cli("archive", "stop", check=False).stderr
+        assert copy.request("POST", "/v1/tables/notes/purge").status != 200
+        copy.cli("archive", "stop", "--abandon")
+    assert {path: path.read_bytes() for path in files_in(folder)} == before
     assert rows_of(restored(start_cluster, folder)) == [note(0)]
+
+
+def test_a_recovered_cluster_goes_on_with_its_archive_when_told(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive", nodes=3)
+    source.down()
+    shutil.copytree(source.dir, tmp_path / "copy")
+    with adopted(tmp_path / "copy") as copy:
+        copy.insert("notes", [note(1)])
+        await_pause(copy)
+        copy.cli("archive", "start", folder)
+        copy.down()
+        copy.up().insert("notes", [note(2)])
+        copy.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder)) == [note(n) for n in range(3)]
+
+
+def test_new_disks_in_a_copy_leave_the_archive_alone(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive", nodes=3)
+    source.down()
+    before = {path: path.read_bytes() for path in files_in(folder)}
+    shutil.copytree(source.dir, tmp_path / "copy")
+    with adopted(tmp_path / "copy") as copy:
+        for node in copy.ids:
+            copy.stop(node)
+            copy.wipe(node)
+            copy.start(node)
+            eventually(lambda: len(copy.status()["catalog"]["sound"]) == 3, "the new disk's catalog")
+            eventually(lambda: [one["severity"] for one in copy.status()["problems"]] == ["critical"], "the repair")
+        await_pause(copy)
+    assert {path: path.read_bytes() for path in files_in(folder)} == before
+
+
+def test_nodes_that_are_adopted_in_turn_keep_the_archive_going(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive", nodes=3)
+    for node in source.ids:
+        source.stop(node)
+        tallyhost("folder", "adopt", source.data_dir(node), "--original-is-gone")
+        assert (mark := source.data_dir(node) / "adopted").exists()
+        source.start(node)
+        eventually(lambda mark=mark: not mark.exists(), "a meeting with a peer")
+    source.insert("notes", [note(1)])
+    source.cli("archive", "stop")
+    assert rows_of(restored(start_cluster, folder)) == [note(0), note(1)]
 
 
 def test_an_unknown_lag_has_no_figure(start_cluster: StartCluster, tmp_path: Path) -> None:

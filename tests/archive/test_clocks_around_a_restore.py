@@ -1,6 +1,7 @@
 """Wrong clocks around a backup or a restore cost no row, and misdate nothing."""
 
 import os
+import re
 import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -21,6 +22,7 @@ from archives import (
 )
 from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
+from test_archive import refusal, restored
 from test_first_moment_of_a_backup import printed_start
 
 GATEWAYS = (4, 5, 6)
@@ -214,11 +216,12 @@ def test_a_restart_beside_a_fast_clock_and_a_stopped_node_keeps_the_true_time(
     assert rows_of(target) == first
 
 
-@pytest.mark.xfail(reason="nothing tells a slow clock from a fast one", raises=AssertionError, strict=False)
 def test_two_restarts_beside_a_stopped_node_keep_the_true_time(start_cluster: StartCluster, tmp_path: Path) -> None:
-    source, target = start_cluster(nodes=3, partitions=2), start_cluster(nodes=1, partitions=2)
+    """A slow clock beside a right one looks like a right one beside a fast one, so those times are refused."""
+    source, folder = start_cluster(nodes=3, partitions=2), tmp_path / "archive"
     source.create_table("notes", EXPIRING)
-    source.cli("archive", "start", tmp_path / "archive")
+    source.insert("notes", rows := [row(0, 0, cents=1)])
+    source.cli("archive", "start", folder)
     source.kill(*source.ids)
     source.start(1)
     with pytest.MonkeyPatch.context() as patch:
@@ -229,9 +232,38 @@ def test_two_restarts_beside_a_stopped_node_keep_the_true_time(start_cluster: St
     time.sleep(1)
     between = now()
     time.sleep(1)
-    source.insert("notes", [row(2, 0, cents=1)], node=1)
+    source.insert("notes", second := [row(2, 0, cents=1)], node=1)
     written = now()
     eventually(lambda: (source.status()["archive"]["until"] or "") > written, "the archive to pass that time")
+    assert "cannot date the latest writes" in str(source.status()["problems"])
+    assert "clocks disagreed" in refusal(folder, "--to", between)
+    assert rows_of(restored(start_cluster, folder)) == rows + first + second
+
+    source.start(3)
+    eventually(lambda: "cannot date" not in str(source.status()["problems"]), "a dated point")
+    time.sleep(1)
+    dated = now()
+    time.sleep(1)
+    source.insert("notes", [row(3, 0, cents=1)], node=1)
     source.cli("archive", "stop")
-    target.cli("restore", tmp_path / "archive", "--to", between)
-    assert rows_of(target) == first
+    before, after = re.findall(r"--to (\S+Z)", refusal(folder, "--to", between))
+    assert rows_of(restored(start_cluster, folder, "--to", before)) == rows
+    for moment in (after, dated):
+        assert rows_of(restored(start_cluster, folder, "--to", moment)) == rows + first + second
+
+
+def test_an_archive_that_begins_undated_refuses_its_first_times(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source, folder = start_cluster(nodes=3, partitions=2), tmp_path / "archive"
+    source.create_table("notes", EXPIRING)
+    source.kill(*source.ids)
+    source.start(1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", fast_clock(tmp_path, 10))
+        source.start(2)
+    source.insert("notes", rows := [row(1, 0, cents=1)], node=1)
+    source.cli("archive", "start", folder)
+    between = now()
+    time.sleep(1.5)
+    source.cli("archive", "stop")
+    assert "clocks disagreed" in refusal(folder, "--to", between)
+    assert rows_of(restored(start_cluster, folder)) == rows

@@ -41,6 +41,28 @@ def test_a_loss_raises_an_alert_and_brings_a_new_base(start_cluster: StartCluste
     assert rows_of(restored(start_cluster, folder)) == [note(n) for n in range(4)]
 
 
+@pytest.mark.parametrize("lost", ["blocks", "logs", "bases"])
+def test_the_first_time_in_the_status_can_be_restored_after_a_loss(
+    start_cluster: StartCluster, tmp_path: Path, lost: str
+) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive", limits={"archive_log_bytes": "64KiB"})
+    first = source.status()["archive"]["from"]
+    source.insert("notes", [note(n, key=2, text="x" * 1000) for n in range(300)])
+    eventually(lambda: len(list((folder / "bases").glob("*[0-9]"))) == 2, "the second base")
+    source.insert("notes", [note(1)])
+    source.cli("archive", "start", folder)
+    source.pause(1)
+    shutil.rmtree(folder / lost)
+    source.resume(1)
+    await_loss(source, "")
+    assert source.status()["archive"]["from"] != first
+    source.cli("archive", "start", folder)
+    shown = source.status()["archive"]["from"]
+    assert shown > first and f"Its first time is {shown}" in source.cli("status").stdout
+    assert rows_of(restored(start_cluster, folder, "--to", shown)) == [note(0), note(1)]
+    assert f"only the times from {shown}" in refusal(folder, "--to", "2020-01-01T00:00:00Z")
+
+
 def test_a_segment_that_was_lost_while_no_node_ran_brings_a_new_base(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

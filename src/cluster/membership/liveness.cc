@@ -24,6 +24,8 @@ constexpr std::int64_t kTimesTheMedian = 8;
 constexpr std::size_t kNodesPerSlowNode = 10;
 constexpr std::uint32_t kLeastSlackPercent = 10;
 
+constexpr Duration kMostSkew = 500ms;  // A restore is exact to within a second.
+
 std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* field) {
   std::vector<std::int64_t> values;
   for (const Beat& beat : beats) values.push_back(beat.*field);
@@ -33,11 +35,24 @@ std::int64_t lower_median(const std::vector<Beat>& beats, std::int64_t Beat::* f
 
 // If at most w clocks are wrong, the time lies between the (w+1)th earliest and the (w+1)th latest. Silent nodes may
 // leave a choice there: of three, two answer and disagree. Then the clock counts that has kept to the last agreed time.
-std::int64_t likeliest_time_us(std::span<const Beat* const> by_time, std::size_t nodes) {
+const Beat& likeliest_clock(std::span<const Beat* const> by_time, std::size_t nodes) {
   const std::size_t most_wrong = (nodes - 1) / 2;
-  const std::size_t outliers = std::min(most_wrong, by_time.size() - 1 - most_wrong);  // At each end.
+  // At each end.
+  const std::size_t outliers = by_time.size() > most_wrong ? std::min(most_wrong, by_time.size() - 1 - most_wrong) : 0;
   const auto error_us = [](const Beat* beat) { return *beat->clock_error_us; };
-  return std::ranges::min(by_time.subspan(outliers, by_time.size() - 2 * outliers), {}, error_us)->wall_us;
+  return *std::ranges::min(by_time.subspan(outliers, by_time.size() - 2 * outliers), {}, error_us);
+}
+
+bool lie_apart_by(const Beat& one, const Beat& other, std::int64_t apart_us) {
+  return std::abs(std::abs(one.wall_us - other.wall_us) - apart_us) <= kMostSkew.count() + one.trip_us + other.trip_us;
+}
+
+// Whether some nodes have carried on the last time on which most clocks agreed, and all of them arrive at this clock's.
+bool is_carried_on(const Beat& clock, std::vector<const Beat*> beats) {
+  std::erase_if(beats, [](const Beat* beat) { return *beat->clock_error_us == Beat::kNoTimeHeard; });
+  return !beats.empty() && std::ranges::all_of(beats, [&](const Beat* beat) {
+    return lie_apart_by(*beat, clock, *beat->clock_error_us);
+  });
 }
 
 }  // namespace
@@ -62,7 +77,10 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
     record.looping = beat.looping;
     record.sweeps_with_room = std::exchange(record.room, beat.room) == beat.room ? record.sweeps_with_room + 1 : 1;
   }
-  judge_time(catalog, beats);
+  Dating dating{judge_time(catalog, beats), now};
+  if (dating_ && dating.known_us)
+    dating.known_since_us = dating_->known_us ? dating_->known_since_us : *dating.known_us;
+  dating_ = dating;
   if (beats.size() * 2 <= expected) return;
   // A busy gateway lags far more than a host does, and taking its calls away would only sink the other gateways.
   std::map<NodeRole, std::vector<Beat>> by_role;
@@ -73,7 +91,7 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
   for (const auto& [role, alike] : by_role) judge_lag(alike);
 }
 
-void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats) {
+std::optional<std::int64_t> Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats) {
   std::map<NodeId, const Beat*> heard;
   for (const Beat& beat : beats) heard[beat.member.node] = &beat;
   std::vector<NodeId> nodes = catalog.current_nodes();
@@ -84,9 +102,22 @@ void Liveness::judge_time(const Catalog& catalog, const std::vector<Beat>& beats
   }
   std::ranges::sort(by_time, {}, &Beat::wall_us);
   wall_us_ = agreed_us_ = std::nullopt;
-  if (by_time.size() <= nodes.size() / 2) return;
-  wall_us_ = by_time[by_time.size() - 1 - nodes.size() / 2]->wall_us;
-  agreed_us_ = likeliest_time_us(by_time, nodes.size());
+  most_agree_ = false;
+  if (by_time.empty()) return std::nullopt;
+  const Beat& clock = likeliest_clock(by_time, nodes.size());
+  if (by_time.size() > nodes.size() / 2) {
+    wall_us_ = by_time[by_time.size() - 1 - nodes.size() / 2]->wall_us;
+    agreed_us_ = clock.wall_us;
+  }
+  const auto agreeing = std::ranges::count_if(by_time, [&](const Beat* beat) { return lie_apart_by(*beat, clock, 0); });
+  most_agree_ = agreeing > std::ssize(nodes) / 2;
+  return most_agree_ || is_carried_on(clock, by_time) ? std::optional(clock.wall_us) : std::nullopt;
+}
+
+std::optional<bool> Liveness::confirms_time(std::int64_t time_us, std::int64_t since_us, Instant now) const {
+  if (!dating_) return std::nullopt;
+  if (!dating_->known_us || since_us < dating_->known_since_us) return false;
+  return std::abs(*dating_->known_us + (now - dating_->at).count() - time_us) <= 2 * kMostSkew.count();
 }
 
 void Liveness::judge_lag(const std::vector<Beat>& beats) {
@@ -123,6 +154,7 @@ void Liveness::start_over(const std::vector<NodeId>& slow) {
   records_.clear();
   for (const NodeId id : slow) records_[id] = {.lag_score = kSlowScore, .slow = true};
   wall_us_ = agreed_us_ = std::nullopt;
+  dating_.reset();
 }
 
 void Liveness::govern(Govern& govern, const Catalog& catalog, Instant now) const {

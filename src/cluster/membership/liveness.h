@@ -25,6 +25,11 @@ class Liveness {
   std::optional<std::int64_t> wall_us() const { return wall_us_; }
   // What a right clock showed, if most are right. It is known whenever wall_us() is, which is only a lower bound.
   std::optional<std::int64_t> agreed_us() const { return agreed_us_; }
+  // Whether the clocks of more than half of the nodes showed that time.
+  bool most_agree() const { return most_agree_; }
+  // Whether `time_us` is known to be the time of day, and no sweep since `since_us` has left that in doubt. Nothing
+  // before the first sweep.
+  std::optional<bool> confirms_time(std::int64_t time_us, std::int64_t since_us, Instant now) const;
 
  private:
   struct Record {
@@ -38,13 +43,23 @@ class Liveness {
     unsigned sweeps_with_room = 0;  // In a row, with that much.
   };
 
-  void judge_time(const Catalog& catalog, const std::vector<Beat>& beats);
+  // What the last sweep has shown of the time of day.
+  struct Dating {
+    std::optional<std::int64_t> known_us;
+    Instant at;
+    std::int64_t known_since_us = INT64_MIN;
+  };
+
+  // Returns the time of day, if that is known.
+  std::optional<std::int64_t> judge_time(const Catalog& catalog, const std::vector<Beat>& beats);
   void judge_lag(const std::vector<Beat>& beats);
 
   const Limits& limits_;
   std::map<NodeId, Record> records_;
   std::optional<std::int64_t> wall_us_;
   std::optional<std::int64_t> agreed_us_;
+  bool most_agree_ = false;
+  std::optional<Dating> dating_;
 };
 
 }  // namespace th::cluster

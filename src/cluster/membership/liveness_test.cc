@@ -22,23 +22,66 @@ TEST(Liveness, ANodeThatLagsIsSlowUnlessItsWorkExplainsIt) {
   }
 }
 
-TEST(Liveness, SilentNodesDoNotTipTheAgreedTime) {
-  struct Clock {
-    std::int64_t wall_us;
-    std::optional<std::int64_t> error_us;
-  };
-  const auto agree = [](std::uint32_t nodes, const std::vector<Clock>& clocks) {
-    Catalog catalog;
-    std::vector<Beat> beats;
-    for (std::uint32_t id = 1; id <= nodes; ++id) {
-      catalog.nodes[NodeId(id)].incarnation = Incarnation(1);
-      if (id > clocks.size()) continue;
-      beats.push_back({.member = {NodeId(id), Incarnation(1)}, .wall_us = clocks[id - 1].wall_us});
-      beats.back().clock_error_us.set(2, clocks[id - 1].error_us.value_or(1));
+struct Clock {
+  std::int64_t wall_us;
+  std::optional<std::int64_t> error_us;
+};
+
+// The first nodes answer a sweep, one for each clock.
+void sweep(Liveness& liveness, std::uint32_t nodes, const std::vector<Clock>& clocks) {
+  Catalog catalog;
+  std::vector<Beat> beats;
+  for (std::uint32_t id = 1; id <= nodes; ++id) {
+    catalog.nodes[NodeId(id)].incarnation = Incarnation(1);
+    if (id > clocks.size()) continue;
+    beats.push_back({.member = {NodeId(id), Incarnation(1)}, .wall_us = clocks[id - 1].wall_us});
+    beats.back().clock_error_us.set(2, clocks[id - 1].error_us.value_or(Beat::kNoTimeHeard));
+  }
+  liveness.observe(catalog, beats, Instant());
+}
+
+constexpr std::int64_t kRightUs = 50'000'000;
+constexpr std::int64_t kOffUs = 10'000'000;
+
+TEST(Liveness, ConfirmsOnlyATimeOnWhichMostClocksAgreeOrHaveAgreed) {
+  for (const std::int64_t wrong : {kRightUs - kOffUs, kRightUs + kOffUs}) {
+    const std::vector<std::tuple<std::uint32_t, std::vector<Clock>, bool>> cases{
+        {1, {{kRightUs, {}}}, true},
+        {3, {{kRightUs, {}}, {kRightUs + 300'000, {}}}, true},
+        {3, {{wrong, {}}, {kRightUs, {}}, {kRightUs, {}}}, true},
+        {3, {{wrong, {}}, {kRightUs, 0}}, true},
+        {3, {{wrong, kOffUs}, {kRightUs, {}}}, true},
+        {6, {{kRightUs, 0}, {kRightUs, 0}, {kRightUs, {}}}, true},
+        {3, {{wrong, {}}, {kRightUs, {}}}, false},
+        {3, {{wrong, 0}, {kRightUs, 0}}, false},  // One has drifted, with its monotonic clock.
+        {3, {{wrong, 3 * kOffUs}, {kRightUs, {}}}, false},
+        {6, {{kRightUs, {}}, {kRightUs, {}}, {kRightUs, {}}}, false},
+    };
+    for (const auto& [nodes, clocks, is_known] : cases) {
+      const Limits limits;
+      Liveness liveness(limits);
+      sweep(liveness, nodes, clocks);
+      EXPECT_EQ(liveness.confirms_time(kRightUs, 0, Instant()), is_known) << nodes << " " << clocks[0].wall_us;
+      EXPECT_EQ(liveness.confirms_time(wrong, 0, Instant()), false);
     }
+  }
+}
+
+TEST(Liveness, ConfirmsNoStretchThatHadADoubt) {
+  const Limits limits;
+  Liveness liveness(limits);
+  EXPECT_EQ(liveness.confirms_time(kRightUs, 0, Instant()), std::nullopt);
+  sweep(liveness, 3, {{kRightUs, {}}});
+  sweep(liveness, 3, {{kRightUs, {}}, {kRightUs, {}}});
+  EXPECT_EQ(liveness.confirms_time(kRightUs, kRightUs - 1, Instant()), false);
+  EXPECT_EQ(liveness.confirms_time(kRightUs + kOffUs, kRightUs, Instant(Duration(kOffUs))), true);
+}
+
+TEST(Liveness, SilentNodesDoNotTipTheAgreedTime) {
+  const auto agree = [](std::uint32_t nodes, const std::vector<Clock>& clocks) {
     const Limits limits;
     Liveness liveness(limits);
-    liveness.observe(catalog, beats, Instant());
+    sweep(liveness, nodes, clocks);
     return liveness.agreed_us();
   };
   for (const std::int64_t wrong : {40, 60}) {

@@ -74,6 +74,12 @@ bool Governor::may_lack_changes() const {
          std::ranges::any_of(voters, [&](Member voter) { return replicas.is_lost(voter); });
 }
 
+std::optional<bool> Governor::confirms_time(std::int64_t time_us, std::int64_t since_us) const {
+  if (context_.replicas.hint(kCatalogGroup).term != term_) return std::nullopt;
+  // The clocks were read at the start of the sweep, which may then have waited for a silent node.
+  return liveness_.confirms_time(time_us, since_us, context_.env.loop.now() + last_sweep_);
+}
+
 // Revocations wait for a node with a lease. Any other leader may owe its election to a declaration that ends tokens.
 bool Governor::may_lack_revocations() const {
   return context_.replicas.hint(kCatalogGroup).term != settled_term_ && !lease_.recent();
@@ -172,6 +178,7 @@ void Governor::sweep() {
                     .took_us = last_sweep_.count()};
   if (bulletin.wall_us && bulletin.tells_apart(*bulletin.wall_us, *liveness_.agreed_us()))
     bulletin.agreed_us.set(context_.env.level, liveness_.agreed_us());
+  bulletin.clocks_differ.set(context_.env.level, bulletin.wall_us && !liveness_.most_agree());
   bulletin.settled_notes.set(context_.env.level, std::exchange(settled_notes_, {}));
   sweeper_.sweep({.bulletin = bulletin}, context_.catalog->current_nodes(),
                  [this, before = context_.catalog.shared(), wants_samples,

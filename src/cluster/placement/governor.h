@@ -20,6 +20,8 @@ class Governor {
   // Whether this node leads a group that may just have been rescued, and has yet to look for later copies of the
   // catalog. A change that came first would make reconcile() drop what only those copies have.
   bool may_lack_changes() const;
+  // See Liveness::confirms_time().
+  std::optional<bool> confirms_time(std::int64_t time_us, std::int64_t since_us) const;
 
  private:
   bool may_lack_revocations() const;

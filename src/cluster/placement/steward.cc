@@ -92,14 +92,14 @@ void Steward::compare_clocks(const Bulletin& bulletin, std::int64_t wall_us) {
                            bulletin_->round + 1 == bulletin.round && !contains(bulletin.missed, context_.env.self);
   if (!was_counted || !bulletin.wall_us) return;
   const std::int64_t agreed_us = bulletin.agreed_us->value_or(*bulletin.wall_us);
-  agreed_lead_ = Duration(agreed_us) - bulletin_at_.time_since_epoch();
+  if (!*bulletin.clocks_differ) agreed_lead_ = Duration(agreed_us) - bulletin_at_.time_since_epoch();
   const bool is_wrong = bulletin.tells_apart(shown_us, agreed_us);
   EpochClock& clock = context_.bus.epochs();
   is_wrong ? clock.follow_time(agreed_us, bulletin_at_) : clock.follow_own_time();
 }
 
 std::int64_t Steward::clock_error_us(const Bulletin& bulletin, std::int64_t wall_us) const {
-  if (!agreed_lead_) return 1;
+  if (!agreed_lead_) return Beat::kNoTimeHeard;
   const std::int64_t agreed_us = (context_.env.loop.now().time_since_epoch() + *agreed_lead_).count();
   return bulletin.tells_apart(wall_us, agreed_us) ? std::abs(wall_us - agreed_us) : 0;
 }

@@ -99,6 +99,7 @@ struct Bulletin {
   std::int64_t took_us = 0;      // The last round. Right clocks may have differed by as much in it.
   Since<2, std::vector<std::uint64_t>> settled_notes;  // The RescueNotes for which the last round found nothing to do.
   Since<2, std::optional<std::int64_t>> agreed_us;     // The likeliest time of day then, unless that is `wall_us`.
+  Since<3, bool> clocks_differ;                        // No more than half of the clocks showed that time.
 
   // Whether two times from the last round differ by more than those of right clocks can.
   bool tells_apart(std::int64_t one_us, std::int64_t other_us) const {
@@ -177,9 +178,10 @@ struct Beat {
   std::vector<Member> forgotten;    // For News::lost: the members of its groups that its catalog has no record of.
   Since<2, bool> doubts_catalog;  // For News::lost: until then, its replica of the catalog might have been an old copy.
   Since<2, RescueNote> rescue;
-  // How far `wall_us` is from the last agreed time that it heard, carried on by its monotonic clock. It is zero, and
-  // so takes no room, for a clock that has kept to that. It is 1 if it has heard none, which beats one known to be off.
+  // How far `wall_us` is from the last time on which most clocks agreed, carried on by its monotonic clock. It is zero,
+  // and so takes no room, for a clock that has kept to that.
   Since<2, std::int64_t> clock_error_us;
+  static constexpr std::int64_t kNoTimeHeard = 1;  // As an error, it beats that of a clock which is known to be off.
 };
 
 struct Swept {

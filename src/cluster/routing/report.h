@@ -48,15 +48,17 @@ struct RecentCalls {
 
 // From the node that keeps the archive.
 struct ArchiveReport {
-  std::int64_t lag_us = 0;              // At least this, unless it is following.
-  bool following = false;               // It has a whole base, and this node has added to its logs.
-  std::optional<std::int64_t> from_us;  // The first and the last time that it can be restored to.
-  std::optional<std::int64_t> until_us;
-  std::string trouble;                            // What holds it up. May be empty.
-  bool encrypted = false;                         // Known along with those times.
-  Epoch epoch;                                    // Through which it is whole, or zero.
-  std::string loss;                               // What went missing from it within the last day. May be empty.
+  std::int64_t lag_us = 0;               // At least this, unless it is following.
+  bool following = false;                // It has a whole base, and this node has added to its logs.
+  std::optional<std::int64_t> from_us;   // The first time that it can be restored to, if it has not lost them all.
+  std::optional<std::int64_t> until_us;  // The last that it has reached.
+  std::string trouble;                   // What holds it up. May be empty.
+  bool encrypted = false;                // Known along with those times.
+  Epoch epoch;                           // Through which it is whole, or zero.
+  std::string loss;                      // What went missing from it within the last day. May be empty.
   Since<2, std::map<NodeId, std::string>> unfit;  // Why other nodes that may have to keep it could not.
+  Since<3, bool> is_undated;                      // Its latest point, as the clocks leave the time in doubt.
+  Since<3, bool> is_paused;                       // See archive::Adoption.
 };
 
 // A source that `tallyhost follow` reads, from the node that leads the partition of its record.

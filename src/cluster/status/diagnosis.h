@@ -8,7 +8,9 @@ namespace th {
 
 // Something that an operator should know, in sentences.
 struct Problem {
-  std::string severity;  // "critical" if some requests fail, "warning" if there is less to spare, else "notice".
+  // "critical" if some requests fail or the archive waits for the operator, "warning" if there is less to spare, else
+  // "notice".
+  std::string severity;
   std::string what;
   std::string advice;
 };

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <thread>
 
+#include "archive/adoption.h"
 #include "base/contains.h"
 #include "base/hash.h"
 #include "os/disk/local_files.h"
@@ -130,18 +131,19 @@ Result<> release_data_folder(const fs::path& folder) {
   return files.sync_folder("");
 }
 
-Result<> adopt_data_folder(const fs::path& folder, bool original_is_gone) {
+Result<> adopt_data_folder(const fs::path& folder, Original original) {
   TH_TRY(check_is_used(folder));
   const Descriptor lock = TH_TRY(lock_data_folder(folder));
   PosixFiles files(folder);
   const std::string home = TH_TRY(home_of(files));
   if (home.empty()) return {};
-  if (home != kReleased && !original_is_gone) {
+  if (home != kReleased && original == Original::released) {
     return fail(Code::conflict, "not_released",
                 "{} was not released, so its node could still start on the original. Run `tallyhost folder release` on "
                 "the original, or make sure that it is gone for good, and then add --original-is-gone",
                 folder.string());
   }
+  if (home != kReleased && original == Original::gone) TH_TRY(add_mark(folder, archive::kAdoptionMark));
   TH_TRY(files.remove(home));
   return files.sync_folder("");
 }

@@ -20,8 +20,14 @@ Result<> mark_data_folder(const std::filesystem::path& folder, NodeId node);
 
 // From now on, the folder and all copies of it are refused until they are adopted. Its node must be stopped.
 Result<> release_data_folder(const std::filesystem::path& folder);
-// The next start gives the folder its home. It must have been released, unless the `original_is_gone`.
-Result<> adopt_data_folder(const std::filesystem::path& folder, bool original_is_gone);
+// What is known of the folder from which an adopted one was copied.
+enum class Original : std::uint8_t {
+  released,
+  gone,       // By the operator's word. The node may still be a clone, so see archive::Adoption.
+  local_one,  // It is of a local cluster, which knows itself whether it was copied.
+};
+// The next start gives the folder its home.
+Result<> adopt_data_folder(const std::filesystem::path& folder, Original original);
 
 // Gives the operator's word to the node that runs on the folder. See cluster/membership/voucher.h. A word that a node
 // finds at its start may have been copied with the folder, so it does not count.
