@@ -79,6 +79,21 @@ Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>
           {"trouble", known.trouble}};
 }
 
+// Only those that refuse some writers.
+Json describe_tables(const Catalog& catalog) {
+  Json tables = Json::array();
+  for (const auto& [name, table] : catalog.tables) {
+    const bool is_being_replaced = catalog.stage_of(name) != nullptr;
+    const bool is_closed = catalog.is_closed_to_sources(table);
+    if (!is_being_replaced && !is_closed && table.mirror->empty()) continue;
+    tables.push_back({{"name", name},
+                      {"being_replaced", is_being_replaced},
+                      {"mirror", table.mirror->empty() ? Json() : Json(*table.mirror)},
+                      {"closed", is_closed}});
+  }
+  return tables;
+}
+
 Json describe(const Env& env, const Catalog& catalog, const ClusterReport& report,
               const std::vector<Problem>& of_services) {
   Json nodes = Json::array();
@@ -111,6 +126,7 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"time_us", catalog.time_us},
           {"archive", describe_archive(catalog, archive_of(report))},
           {"sources", describe_feeds(report)},
+          {"guarded_tables", describe_tables(catalog)},
           {"problems", std::move(problems)},
           {"nodes", std::move(nodes)},
           {"catalog", describe(0, report.groups.at(kCatalogGroup.value))},

@@ -17,6 +17,7 @@ constexpr Duration kAskTimeout = 5s;
 constexpr Duration kPurgeTimeout =
     6h;  // A node may have to rewrite all its blocks. One that falls silent fails sooner.
 constexpr Duration kWatchInterval = 1s;
+constexpr Duration kDropPoll = 50ms;
 constexpr unsigned kMostPasses = 3;  // The second finds done the copies that the first has caused.
 
 // While it stays the same, a node has taken in no files from another.
@@ -54,20 +55,46 @@ Result<> check_has_replicas(const ApiParts& parts) {
 // A full node catches up only by copies, so another pass keeps to the same entries: it would lack later ones again.
 class Purge : public std::enable_shared_from_this<Purge> {
  public:
-  Purge(ApiParts& parts, Done<Unheard> done) : parts_(parts), done_(std::move(done)) {}
+  Purge(ApiParts& parts, std::string table, Done<Unheard> done)
+      : parts_(parts), table_(std::move(table)), done_(std::move(done)) {}
 
   void start(const ClusterReport& report) {
     catalog_ = parts_.cluster.catalog();
     if (const Result<> possible = check(report); !possible) return done_(std::unexpected(possible.error()));
-    through_.resize(report.groups.size());
-    unfenced_ = report.groups.size();
-    for (GroupId group; group.value < report.groups.size(); group = group.next()) {
-      parts_.bus.ask(report.groups[group.value].hint.leader, FenceGroup{group}, kAskTimeout,
+    for (const GroupReport& group : report.groups) leaders_.push_back(group.hint.leader);
+    // A stage is filled from a source, which may still have the erased rows.
+    const StagedTable* stage = catalog_->stage_of(table_);
+    if (stage == nullptr) return await_drops();
+    parts_.cluster.change(AbandonStage{table_, stage->table.id}, [self = shared_from_this()](Result<Unheard> voided) {
+      if (!voided) return self->done_(std::move(voided));
+      self->catalog_ = self->parts_.cluster.catalog();
+      self->await_drops();
+    });
+  }
+
+ private:
+  // Those of a voided stage or a swapped-out generation must be in the logs before the fences.
+  void await_drops(unsigned polls_left = kAskTimeout / kDropPoll) {
+    const auto is_pending = [&now = parts_.cluster.catalog()->table_jobs](const auto& job) {
+      const auto still = now.find(job.first);
+      return job.second.drop && still != now.end() && still->second.table.id == job.second.table.id;
+    };
+    if (std::ranges::none_of(catalog_->table_jobs, is_pending)) return fence();
+    if (polls_left == 0)
+      return done_(fail(Code::unavailable, "table_pending", "the drop of a table has yet to reach every partition"));
+    parts_.env.loop.start_timer(kDropPoll,
+                                [self = shared_from_this(), polls_left] { self->await_drops(polls_left - 1); });
+  }
+
+  void fence() {
+    through_.resize(leaders_.size());
+    unfenced_ = leaders_.size();
+    for (GroupId group; group.value < leaders_.size(); group = group.next()) {
+      parts_.bus.ask(leaders_[group.value], FenceGroup{group}, kAskTimeout,
                      [self = shared_from_this(), group](const Result<Fenced>& fenced) { self->take(group, fenced); });
     }
   }
 
- private:
   // A group that moves could bring deleted rows to a node that is already done.
   static std::unexpected<Error> moving() {
     return fail(Code::unavailable, "moving", "replicas are moving, and a purge needs them to stay where they are");
@@ -172,8 +199,10 @@ class Purge : public std::enable_shared_from_this<Purge> {
   }
 
   ApiParts& parts_;
+  const std::string table_;
   Done<Unheard> done_;
   std::shared_ptr<const Catalog> catalog_;
+  std::vector<NodeId> leaders_;  // By GroupId, like the next.
   std::vector<LogIndex> through_;
   std::size_t unfenced_ = 0;
   unsigned passes_ = 0;
@@ -188,7 +217,7 @@ void reach_archive(ApiParts& parts, Done<> done) {
   const NotePurge note{parts.bus.epochs().now()};
   const std::string place = parts.cluster.catalog()->archive;
   parts.archiver.start_over([&parts, note, place, done = std::move(done)](const Result<>& dropped) mutable {
-    if (!dropped || parts.env.level < 2) return done(dropped);
+    if (!dropped) return done(dropped);
     // Another may have been started just before the note.
     auto reach_next = [&parts, place, done = std::move(done)](const Result<>& noted) mutable {
       noted&& parts.cluster.catalog()->archive != place ? parts.archiver.start_over(std::move(done)) : done(noted);
@@ -236,7 +265,7 @@ Result<> purge_table(ApiParts& parts, Exchange& exchange) {
       done(dropped ? std::move(purged) : std::unexpected(dropped.error()));
     });
   };
-  const auto purge = std::make_shared<Purge>(parts, std::move(purge_archive));
+  const auto purge = std::make_shared<Purge>(parts, exchange.parameters[0], std::move(purge_archive));
   parts.cluster.report([purge](const ClusterReport& report) { purge->start(report); });
   return {};
 }

@@ -114,7 +114,7 @@ Result<> finish_restore(ApiParts& parts, Exchange& exchange) {
   finish.holds_expiry.set(parts.env.level, true);
   for (const auto& [name, table] : finish.saved.tables) TH_TRY(check_table(name, table));
   for (const auto& [name, job] : finish.saved.table_jobs) {
-    if (!job.drop) TH_TRY(check_table(name, job.table));
+    if (!job.drop) TH_TRY(name.contains('#') ? validate(job.table.schema) : check_table(name, job.table));
   }
   // A change that waited for the catalog's leader could be the first that a rescued one takes.
   parts.cluster.refresh(kStepTimeout,

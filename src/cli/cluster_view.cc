@@ -54,6 +54,11 @@ ClusterView parse(const Json& json) {
     view.sources.push_back(
         {source.at("table"), source.at("name"), source.at("lag_us"), source.at("copying"), source.at("rejected")});
   }
+  for (const Json& table : json.value("guarded_tables", Json::array())) {
+    const Json& mirror = table.at("mirror");
+    view.guarded_tables.push_back({table.at("name"), table.at("being_replaced"),
+                                   mirror.is_null() ? "" : mirror.get<std::string>(), table.at("closed")});
+  }
   for (const Json& problem : json.at("problems")) {
     view.problems.push_back({problem.at("severity"), problem.at("what"), problem.at("advice")});
   }

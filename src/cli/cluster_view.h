@@ -37,6 +37,13 @@ struct ClusterView {
     std::string from;  // Empty while it has no base, or has lost files of all.
   };
 
+  struct GuardedTable {
+    std::string name;
+    bool is_being_replaced = false;
+    std::string mirror;  // Its source, if it is one.
+    bool is_closed = false;
+  };
+
   std::uint64_t version = 0;  // Of the catalog of the node that answered.
   Level level = kFirstLevel;
   std::vector<Node> nodes;
@@ -51,6 +58,7 @@ struct ClusterView {
   std::uint64_t size_bytes = 0;
   std::optional<Archive> archive;
   std::vector<FeedReport> sources;
+  std::vector<GuardedTable> guarded_tables;
   std::vector<Problem> problems;
   std::string json;
 };

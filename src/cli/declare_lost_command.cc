@@ -13,7 +13,6 @@ namespace {
 
 constexpr Duration kPatience = 30s;
 constexpr Duration kViewPatience = 5s;
-constexpr Level kLevelThatEndsTokens = 2;
 
 struct Arguments {
   ClientOptions client;
@@ -22,14 +21,6 @@ struct Arguments {
   bool keep_tokens = false;
   std::string secret_file;
 };
-
-std::string_view advice_on_tokens(const Result<ClusterView>& view) {
-  if (view && view->level < kLevelThatEndsTokens) {
-    return "No token has ended, as the upgrade is not finished. Revoked ones may work again: see `tallyhost principal "
-           "list`, and repeat the revocations that it lacks.";
-  }
-  return "All tokens but yours may have ended; see `tallyhost principal list`.";
-}
 
 // No disk that is left need know that an archive was started, so only the operator can tell that one is missing.
 std::string advice_on_the_archive(const Result<ClusterView>& view) {
@@ -71,7 +62,7 @@ Result<> declare_lost(const Arguments& arguments) {
   if (arguments.nodes.size() == 1 && secret.empty()) return {};
   const Result<ClusterView> view = view_cluster(client, kViewPatience);
   fmt::print("{}\n", advice_on_the_archive(view));
-  if (!arguments.keep_tokens) fmt::print("{}\n", advice_on_tokens(view));
+  if (!arguments.keep_tokens) fmt::print("All tokens but yours may have ended; see `tallyhost principal list`.\n");
   return {};
 }
 

@@ -227,7 +227,7 @@ Result<> restore(const Arguments& arguments) {
   }
   fmt::print("Restored. Tables: {}, services: {}, principals: {}.\n", image.catalog.tables.size(),
              image.catalog.services.size(), image.catalog.principals.size());
-  if (const std::vector<std::string> held = tables_with_retention(image.catalog); !held.empty() && cluster.level >= 2)
+  if (const std::vector<std::string> held = tables_with_retention(image.catalog); !held.empty())
     fmt::print("No row expires yet in {}. {}\n", fmt::join(held, ", "), kAdviceOnHeldTables);
   if (!arguments.keep_tokens)
     fmt::print("Only this cluster's admin token works. Issue others with: tallyhost token create NAME\n");

@@ -1,4 +1,5 @@
 #include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 
@@ -30,6 +31,31 @@ std::string condition_of(const ClusterView::Node& node) {
   return node.in_touch ? "ready" : "cut off";
 }
 
+void print_guarded(const std::vector<ClusterView::GuardedTable>& tables) {
+  std::vector<std::string> closed;
+  for (const ClusterView::GuardedTable& table : tables) {
+    if (table.is_closed) closed.push_back(printable(table.name));
+    if (table.is_being_replaced) {
+      fmt::print(
+          "\nTable {} is being replaced.\n  It takes no other inserts or updates until that ends, or its command "
+          "is stopped. A delete voids the replacement.\n",
+          printable(table.name));
+    }
+    if (!table.mirror.empty()) {
+      fmt::print(
+          "\nTable {} is a mirror of {}.\n  It takes no other inserts or updates. To allow them, run the command "
+          "that follows or loads that source once with --end.\n",
+          printable(table.name), printable(table.mirror));
+    }
+  }
+  if (closed.empty()) return;
+  fmt::print(
+      "\nClosed to loads and followers since a rescue: {}.\n  Calls and HTTP writes go on. Fill each again with "
+      "`load --replace` or `follow --copy-again`, or check its rows and use `source adopt` and `source open` for "
+      "files, or `follow --skip-lost` for a topic.\n",
+      fmt::join(closed, ", "));
+}
+
 // Zones, addresses and table names are other people's text.
 void print(const ClusterView& view) {
   fmt::print("{} partitions x {} replicas", view.partitions, view.replicas);
@@ -59,6 +85,7 @@ void print(const ClusterView& view) {
                feed.copying ? "is copying" : "follows", printable(feed.source), Duration(feed.lag_us) / 1.0s,
                feed.rejected > 0 ? fmt::format("; rejects: {}", feed.rejected) : "");
   }
+  print_guarded(view.guarded_tables);
   if (view.problems.empty()) fmt::print("\nAll is well.\n");
   for (const Problem& problem : view.problems) {
     fmt::print("\n{}: {}.\n  {}\n", printable(problem.severity), printable(problem.what), printable(problem.advice));

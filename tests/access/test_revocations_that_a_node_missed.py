@@ -107,7 +107,7 @@ def test_a_revoked_token_declares_no_disk_lost(start_cluster: StartCluster) -> N
         answer = cluster.request("POST", "/v1/nodes/1/lost", {"with": [2]}, token=token, node=3, headers=headers)
         assert answer.status == 503
         assert "--secret-file" in answer.json()["detail"]
-    tallyhost("declare-lost", 1, 2, "--yes", *as_operator(cluster))
+    assert "but yours may have ended" in tallyhost("declare-lost", 1, 2, "--yes", *as_operator(cluster)).stdout
     assert cluster.retrying("GET", "/v1/principals", token=token, node=3).status == 401
 
 
