@@ -1,6 +1,8 @@
 # A round float of Parquet gains digits in an integer column
 
-**Status:** Open. A fix was undone.
+**Status:** Fixed. A float that is too coarse for its column is refused, even if it is round, so no key of an earlier release is doubled. Tests: `test_a_round_float_gains_no_digits`, `test_a_round_float_doubles_no_key_of_an_earlier_release`.
+
+The rest describes 305858cc, where it was: open. A fix was undone.
 
 **Found by:** the fix of [short fractions](small-parquet-misreadings.md), which left it.
 

@@ -5,12 +5,14 @@ import random
 import struct
 import uuid
 from decimal import Decimal
+from pathlib import Path
 
 import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness import Cluster
 from small_tables import create, create_with, propose, refusal, stored, types_of, values
 
 ROWS = 5000  # More than one of the converter's batches.
@@ -224,6 +226,12 @@ REFUSED = [
     (pa.array([0.1 + 0.2]), "decimal(9,2)", "more than 2 digits"),
     (pa.array([1234567.875], "float32"), "decimal(12,2)", "which decimal it stands for"),
     (pa.array([1234567.875], "float32"), "decimal(12,3)", "which decimal it stands for"),
+    (pa.array([2345678.30], "float32"), "decimal(18,2)", "too few digits"),
+    (pa.array([99999.9], "float32"), "decimal(18,8)", "too few digits"),
+    (pa.array([float(1234567890123456789)]), "int64", "too few digits"),
+    (pa.array([2.0**53]), "int64", "too few digits"),
+    (pa.array([-(2.0**24)], "float32"), "int64", "too few digits"),
+    (pa.array([1e15]), "decimal(18,2)", "too few digits"),
     (pa.array([1], pa.timestamp("ns")), "timestamp", "--nanoseconds=truncate"),
     (pa.array([300_000_000_000], pa.timestamp("s")), "timestamp", "not a date"),
     (pa.array([-800_000], pa.date32()), "timestamp", "not a date"),
@@ -249,10 +257,25 @@ def loaded(cluster, tmp_path, array, kind, *flags):
 
 
 def test_F1_a_float_keeps_all_its_digits(cluster, tmp_path):
-    assert loaded(cluster, tmp_path, pa.array([2.0**33, -(2.0**62)], "float32"), "int64") == [2**33, -(2**62)]
-    assert loaded(cluster, tmp_path, pa.array([2.0**60]), "int64") == [2**60]
+    assert loaded(cluster, tmp_path, pa.array([1 - 2.0**24, 0], "float32"), "int64") == [1 - 2**24, 0]
+    assert loaded(cluster, tmp_path, pa.array([2.0**53 - 1]), "int64") == [2**53 - 1]
+    assert loaded(cluster, tmp_path, pa.array([0, 0.1], "float32"), "decimal(9,8)") == [0, Decimal("0.1")]
     exact = loaded(cluster, tmp_path, pa.array([12345.875, 19.99], "float32"), "decimal(12,3)")
     assert exact == [Decimal("12345.875"), Decimal("19.99")]
+
+
+@pytest.mark.parametrize("kind", ["int64", "decimal(18,2)", "string", "timestamp"])
+def test_a_round_float_gains_no_digits(cluster: Cluster, tmp_path: Path, kind: str) -> None:
+    file = write(tmp_path / "a.parquet", v=pa.array([3e10], "float32"))
+    assert "too few digits" in refusal(cluster, create_with(cluster, v=kind), file, "--epoch=s")
+
+
+def test_a_round_float_doubles_no_key_of_an_earlier_release(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create_with(cluster), tmp_path / "a.parquet"
+    cluster.insert(table, [{"k": 1, "id": 30000001024}])
+    pq.write_table(pa.table({"k": [1], "id": pa.array([3e10], "float32")}), file)
+    assert "float64 column" in refusal(cluster, table, file)
+    assert values(cluster, table, "id") == [30000001024]
 
 
 def test_F2_options_apply_to_text_and_not_to_numbers(cluster, tmp_path):
@@ -276,7 +299,7 @@ def test_F3_a_uuid_is_text_and_an_ignored_column_is_ignored(cluster, tmp_path):
 
 
 def test_F4_a_round_double_is_no_spreadsheets_rounding(cluster, tmp_path):
-    assert loaded(cluster, tmp_path, [7e11, 1e15, 0.1], "decimal(18,2)") == [7 * 10**11, 10**15, Decimal("0.1")]
+    assert loaded(cluster, tmp_path, [7e11, 1e13, 0.1], "decimal(18,2)") == [7 * 10**11, 10**13, Decimal("0.1")]
 
 
 def test_F5_declared_types_are_kept(tmp_path):

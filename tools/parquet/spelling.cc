@@ -23,7 +23,9 @@ constexpr double kLeastPlain = 1e-4;
 constexpr double kLeastScientific = 1e21;
 constexpr std::string_view kHex = "0123456789abcdef";
 constexpr const char* kNotText = "the value is binary, which no column can hold";
-constexpr const char* kTooCoarse = "the float has too few digits to tell which decimal it stands for";
+constexpr const char* kTooCoarse =
+    "the float has too few digits to tell which decimal it stands for; cast it to an integer or a decimal where the "
+    "file is written, or store it in a float64 column";
 
 bool needs_escape(unsigned char byte) { return byte < ' ' || byte == '"' || byte == '\\'; }
 
@@ -65,41 +67,18 @@ const char* append_exact(std::string& out, std::string_view digits, Target targe
 // Of the type in the file, which for 16 bits is not the one in memory.
 struct Precision {
   int bits = 0;
-  int digits = 0;
   double least_gap = 0;
 };
-constexpr Precision kHalf{11, 3, 0x1p-24};
-constexpr Precision kSingle{FLT_MANT_DIG, FLT_DIG, FLT_TRUE_MIN};
-constexpr Precision kDouble{DBL_MANT_DIG, DBL_DIG, DBL_TRUE_MIN};
+constexpr Precision kHalf{11, 0x1p-24};
+constexpr Precision kSingle{FLT_MANT_DIG, FLT_TRUE_MIN};
+constexpr Precision kDouble{DBL_MANT_DIG, DBL_TRUE_MIN};
 
-// Whether it stands for a decimal of so few digits that such a float keeps them all.
-template <class Float>
-bool is_short(Float value, Precision precision) {
-  return std::cmp_less_equal(spell(std::abs(value), std::chars_format::scientific).find('e'), precision.digits + 1);
-}
-
-// Whether several numbers with this many decimals round to the float, and it is no round one such as 3e7 or 2^33.
-template <class Float>
-bool is_too_coarse(Float value, Precision precision, int scale) {
-  int exponent = 0;
-  if (std::abs(std::frexp(value, &exponent)) <= 0.5) return false;
-  if (std::max(std::ldexp(1.0, exponent - precision.bits), precision.least_gap) <= std::pow(10.0, -scale)) return false;
-  return !is_short(value, precision);
-}
-
-// The float's exact value if `scale` decimals hold it, and it is no short fraction such as 99999.9. Otherwise it stands
-// for a decimal, as the float nearest to 0.1 does, but only if no other decimal of the column is as likely.
-template <class Float>
-const char* append_scaled(std::string& out, Float value, Precision precision, int scale) {
-  if (is_too_coarse(value, precision, scale)) return kTooCoarse;
-  // A multiple of 2^-n has at most n decimals.
-  const double shifted = std::ldexp(static_cast<double>(value), scale);
-  if (shifted == std::trunc(shifted) && (value == std::trunc(value) || !is_short(value, precision))) {
-    out += spell(value, std::chars_format::fixed, value == std::trunc(value) ? 0 : scale);
-    return nullptr;
-  }
-  out += spell(value, std::chars_format::fixed);
-  return nullptr;
+// Whether floats of its size lie further apart than numbers with this many decimals. Otherwise at most one of those
+// rounds to it, and that one is its shortest spelling.
+bool is_too_coarse(double value, Precision precision, int scale) {
+  if (value == 0) return false;
+  const double gap = std::ldexp(1.0, std::ilogb(value) + 1 - precision.bits);
+  return std::max(gap, precision.least_gap) > std::pow(10.0, -scale);
 }
 
 template <class Array>
@@ -111,18 +90,16 @@ Speller spell_floats(std::shared_ptr<Array> values, Precision precision, Target 
     if (std::isnan(value)) return append_number(out, target.nan_is_null ? "null" : R"("nan")", {});
     if (std::isinf(value)) return append_number(out, spell(value), {Kind::text});
     // Ids become floats beside a missing one, so 100000 must not be spelled 1e+05.
-    const bool plain = std::abs(value) >= kLeastPlain && std::abs(value) < kLeastScientific;
-    if (target.kind == Kind::text) {
-      if (plain && is_too_coarse(value, precision, 0)) return kTooCoarse;
-      return append_number(out, plain ? spell(value, std::chars_format::fixed) : spell(value), target);
-    }
-    if (target.kind == Kind::scaled) return append_scaled(out, value, precision, target.scale);
     const auto wide = static_cast<double>(value);
-    return append_number(out,
-                         target.kind == Kind::other || (plain && std::abs(wide) < 0x1p53)
-                             ? spell(wide, std::chars_format::fixed)
-                             : spell(wide),
-                         target);
+    const bool plain = std::abs(wide) >= kLeastPlain && std::abs(wide) < kLeastScientific;
+    const bool is_exact =
+        target.kind == Kind::scaled || target.kind == Kind::other || (target.kind == Kind::text && plain);
+    if (is_exact && is_too_coarse(wide, precision, target.scale)) return kTooCoarse;
+    if (target.kind == Kind::text || target.kind == Kind::scaled)
+      return append_number(out, is_exact ? spell(value, std::chars_format::fixed) : spell(value), target);
+    return append_number(
+        out, is_exact || (plain && std::abs(wide) < 0x1p53) ? spell(wide, std::chars_format::fixed) : spell(wide),
+        target);
   };
 }
 
