@@ -1,6 +1,8 @@
 # After a compaction or an expiry in a Delta table, the load of an appended file is refused
 
-**Status:** Fixed in part: for compactions, and for an expiry in other partitions. The fix of [vacuumed rewrites](vacuumed-rewrite-is-missed.md) caused it.
+**Status:** Fixed. A [mirror](../delta-mirrors.md) passes over a compaction, and is copied anew after an expiry. Tests: `test_appends_and_compactions_start_no_copy`, `test_a_new_delta_file_loads_after_an_old_one_has_expired`.
+
+The rest describes 305858cc, where it was: fixed in part: for compactions, and for an expiry in other partitions. The fix of [vacuumed rewrites](vacuumed-rewrite-is-missed.md) caused it.
 
 **Found by:** a tester of that fix.
 

@@ -1,6 +1,8 @@
 # Under a role for one prefix, `load` stores deleted rows of a Delta table
 
-**Status:** Open for a role that may neither list nor read the log.
+**Status:** Fixed. Where S3 answers `403` for `_delta_log`, Parquet is refused until `--live-files` states that the files are plain ones. Test: `test_a_delta_table_that_may_not_be_listed_is_refused`.
+
+The rest describes 305858cc, where it was: open for a role that may neither list nor read the log.
 
 **Found by:** the clients tester.
 

@@ -1,6 +1,8 @@
 # After an upgrade, a load doubles a Delta file whose log gives its partition time with a zone
 
-**Status:** Fixed in part. The fix of [folders in UTC](delta-folder-in-utc-takes-the-timezone.md) caused it.
+**Status:** Fixed. A Delta table is loaded only as a [mirror](../delta-mirrors.md), whose first load over stored rows needs `--copy-again` and replaces them. Test: `test_a_moved_file_does_not_get_other_keys`.
+
+The rest describes 305858cc, where it was: fixed in part. The fix of [folders in UTC](delta-folder-in-utc-takes-the-timezone.md) caused it.
 
 **Found by:** the tester of the Delta fixes.
 

@@ -1,6 +1,8 @@
 # A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down
 
-**Status:** Fixed. For a source under another name, from level 2 on.
+**Status:** Fixed. A [mirror](../delta-mirrors.md) is copied anew after a rewrite, and no file is loaded without its table. Tests: `test_a_follower_mirrors_it_too`, `test_a_rewrite_in_s3_keeps_no_deleted_row`, `test_no_file_is_loaded_without_its_table`.
+
+The rest describes 305858cc, where it was: fixed. For a source under another name, from level 2 on.
 
 **Found by:** a tester of the loading fixes, with delta-rs, and by reading the fix of [a Delta table's appends](follower-stops-at-a-delta-append.md).
 

@@ -3,7 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/load/loader.h"
+#include "cli/load/delta_mirror.h"
+#include "cli/load/lake_tables.h"
 #include "cli/load/places.h"
 #include "cli/load/progress.h"
 #include "ingest/formats/schema_json.h"
@@ -20,6 +21,9 @@ struct LoadOptions {
   std::vector<std::string> files;
   bool replace = false;
   bool propose = false;
+  // For a Delta table.
+  bool copy_again = false;
+  bool end = false;
 };
 
 Result<> show_file(const load::Reading& reading, const std::string& path, SchemaProposer& proposer) {
@@ -40,9 +44,11 @@ Result<> propose(const LoadOptions& options, const ReadOptions& read) {
   if (paths.empty() || options.table == "-" || options.table.find_first_of("./") != std::string::npos ||
       (access(options.table.c_str(), F_OK) == 0 && !std::filesystem::is_directory(options.table)))
     paths.insert(paths.begin(), options.table);
-  paths = TH_TRY(load::expand_folders(paths));
   load::Reading reading = options.loading.reading;
-  reading.file.live_files = true;  // A schema that holds removed rows too does no harm.
+  const std::optional<std::string> root = load::find_delta_root(paths);
+  paths = root ? read_as_delta(TH_TRY(load::DeltaSnapshot::read(*root)), reading.file)
+               : TH_TRY(load::expand_folders(paths));
+  if (paths.empty()) return fail(Code::not_found, "no_files", "the Delta table has no files");
   SchemaProposer proposer(read);
   for (const std::string& path : paths) {
     if (const Result<> shown = show_file(reading, path, proposer); !shown)
@@ -77,11 +83,26 @@ Result<> report(const std::string& table, const load::Sent& sent, std::chrono::d
   return {};
 }
 
+Result<> run_delta(const LoadOptions& options, const std::string& root) {
+  Client client = TH_TRY(Client::open(options.loading.client));
+  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  client.outlast_restarts();
+  if (options.end) return end_delta_mirror(client, table, root);
+  const auto start = std::chrono::steady_clock::now();
+  const load::Totals totals =
+      TH_TRY(load_delta(client, table, root, options.loading, options.copy_again || options.replace));
+  return report(options.table, {totals}, std::chrono::steady_clock::now() - start);
+}
+
 Result<> run_load(const LoadOptions& options) {
   load::Loading loading = options.loading;
   const ReadOptions read = TH_TRY(parse_read_options(loading.reading.file.read, find_system_zone));
   if (options.propose) return propose(options, read);
   if (options.files.empty()) return fail(Code::bad_request, "usage", "name a table and files, or - for standard input");
+  if (options.end && options.files.size() == 1) return run_delta(options, load::root_path(options.files.front()));
+  if (const std::optional<std::string> root = load::find_delta_root(options.files)) return run_delta(options, *root);
+  if (options.copy_again || options.end)
+    return fail(Code::bad_request, "usage", "--copy-again and --end are for the root of a Delta table");
   const std::vector<std::string> paths = TH_TRY(load::expand_folders(options.files));
   if (paths.size() > 1 && read.source)
     return fail(Code::bad_request, "usage", "--source names one file, so load each by itself");
@@ -118,8 +139,9 @@ void add_load_command(CLI::App& app) {
   const auto options = std::make_shared<LoadOptions>();
   CLI::App& command = *app.add_subcommand("load", "Insert the rows of CSV, TSV, JSON or Parquet files into a table");
   command.add_option("TABLE", options->table, "A table that exists")->required();
-  command.add_option("FILE", options->files,
-                     "Files, perhaps in gzip or zstd, or folders; both also under s3://. - is standard input");
+  command.add_option(
+      "FILE", options->files,
+      "Files, perhaps in gzip or zstd, folders, or the root of a Delta table; also under s3://. - is standard input");
   command.add_flag("--propose-schema", options->propose, "Load nothing, and print a schema that fits the files");
   load::Loading& loading = options->loading;
   CLI::Option* replace =
@@ -135,6 +157,9 @@ void add_load_command(CLI::App& app) {
   command.add_option("--jobs", loading.jobs, "Requests at a time; one where the order of rows decides")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
+  command.add_flag("--copy-again", options->copy_again, "Put its present rows in the place of all the table's")
+      ->group("A Delta table");
+  command.add_flag("--end", options->end, "Mirror it no more, and let others write the table")->group("A Delta table");
   loading.choices.add_flags(command);
   loading.reading.file.add_flags(command);
   add_client_options(command, loading.client);

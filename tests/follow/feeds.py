@@ -3,6 +3,7 @@
 import json
 import random
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -123,13 +124,13 @@ class KafkaFeed(Feed):
 
 
 class FolderFeed(Feed):
-    """A log that is written in pieces that end anywhere. Its crash is a rotation."""
+    """A log that is written in pieces that end anywhere. Its crash is a rotation: the next log begins, and the last is packed."""
 
     def __init__(self, folder: Path, table: str, seed: int, ids: int, schema: dict[str, Any]) -> None:
         super().__init__(table, seed, ids)
         folder.mkdir()
-        self._log, self.schema = folder / "events.ndjson", schema
-        self.arguments = [str(folder), "--if-changed=rotated", "--if-alike=copy"]
+        self._log, self.schema = folder / "events-000000000.ndjson", schema
+        self.arguments = [str(folder)]
         self._stored: dict[tuple[int, int], Row] = {}  # A file neither deletes nor moves a row.
 
     def expected(self) -> list[Row]:
@@ -137,7 +138,8 @@ class FolderFeed(Feed):
 
     def crash(self) -> None:
         if self._log.exists():
-            self._log.rename(f"{self._log}.{self.steps}")
+            last, self._log = self._log, self._log.with_name(f"events-{self.steps:09}.ndjson")
+            subprocess.run(["gzip", last], check=True)
 
     def _send(self, changes: list[tuple[Row | None, Row | None]]) -> None:
         rows = [after for _, after in changes if after]

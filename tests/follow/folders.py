@@ -10,7 +10,6 @@ from harness import Cluster
 from servers import Follower, report_of
 
 HEADER = "id,account,step\n"
-ROTATING = ("--if-changed=rotated", "--if-alike=copy")
 
 
 def text_of(rows: Iterable[Row], header: str = HEADER) -> str:
@@ -24,6 +23,12 @@ def put(path: Path, text: str, modified_s: int | None = None) -> Path:
     if modified_s is not None:
         os.utime(hidden, (modified_s, modified_s))
     return hidden.rename(path)
+
+
+def link(path: Path, target: Path) -> None:
+    """The link moves in one step."""
+    path.with_name(".link").symlink_to(target)
+    path.with_name(".link").rename(path)
 
 
 def append(path: Path, text: str) -> None:

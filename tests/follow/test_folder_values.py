@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from feeds import MOVING, NUMBERED, as_object, stored
-from folders import ROTATING, append, await_a_look, put, text_of
+from folders import append, await_a_look, put, text_of
 from harness import Cluster, eventually
-from servers import following
+from servers import catches_up, following
 from small_tables import create
 
 OLD = [(1, 1, 10), (2, 1, 20)]
@@ -21,12 +21,9 @@ NOTE = {"name": "note", "type": "string", "nullable": True}
 
 
 @pytest.mark.parametrize("second", ["a.csv", "b.csv"])
-@pytest.mark.parametrize("flags", [(), ROTATING])
-def test_new_values_of_known_keys_are_stored(
-    cluster: Cluster, tmp_path: Path, second: str, flags: tuple[str, ...]
-) -> None:
+def test_new_values_of_known_keys_are_stored(cluster: Cluster, tmp_path: Path, second: str) -> None:
     table = create(cluster, MOVING)
-    with following(cluster, table, tmp_path, *flags) as follower:
+    with following(cluster, table, tmp_path) as follower:
         for name, rows in (("a.csv", OLD), (second, NEW), ("a.csv", OLD[:1]), ("a.csv", OLD)):
             put(tmp_path / name, text_of(rows))
             await_a_look(cluster, table, follower)
@@ -34,7 +31,7 @@ def test_new_values_of_known_keys_are_stored(
 
 
 @pytest.mark.parametrize("how", ["packed", "renamed"])
-def test_old_files_are_known_under_other_names(cluster: Cluster, tmp_path: Path, how: str) -> None:
+def test_old_files_undo_nothing_under_other_names(cluster: Cluster, tmp_path: Path, how: str) -> None:
     table = create(cluster, MOVING)
     logs = [put(tmp_path / f"{n}.csv", text_of([(0, 1, 1), (n, 1, 1)]), 100 + n) for n in range(1, 21)]
     paid = [(n, 1, 2) for n in range(21)]
@@ -43,7 +40,7 @@ def test_old_files_are_known_under_other_names(cluster: Cluster, tmp_path: Path,
     for log in logs:
         subprocess.run(["gzip", log] if how == "packed" else ["mv", log, f"{log}.1"], check=True)
     with following(cluster, table, tmp_path) as follower:
-        await_a_look(cluster, table, follower)
+        assert catches_up(cluster, table, follower) if how == "packed" else "source rename" in follower.failure()
     assert stored(cluster, table) == paid
 
 
@@ -78,11 +75,14 @@ def test_the_late_tail_of_an_older_file_undoes_no_newer_one(cluster: Cluster, tm
 
 
 @pytest.mark.parametrize("files_between", [0, 300])
-def test_a_newer_file_is_known_after_a_rename_and_growth(cluster: Cluster, tmp_path: Path, files_between: int) -> None:
+def test_a_newer_file_is_known_after_it_has_grown_and_been_packed(
+    cluster: Cluster, tmp_path: Path, files_between: int
+) -> None:
     table, new = create(cluster, MOVING), put(tmp_path / "new.csv", text_of(NEW), 300)
     with following(cluster, table, tmp_path) as follower:
         await_a_look(cluster, table, follower)
-    append(new.rename(f"{new}.1"), "9,1,1\n")
+    append(new, "9,1,1\n")
+    subprocess.run(["gzip", new], check=True)
     put(tmp_path / "late.csv", text_of(OLD[1:]), 100)
     for number in range(files_between):
         put(tmp_path / f"{number}.csv", text_of([(10 + number, 1, 1)]), 200)
@@ -92,13 +92,15 @@ def test_a_newer_file_is_known_after_a_rename_and_growth(cluster: Cluster, tmp_p
     assert stored(cluster, table) == NEW
 
 
-def test_a_copy_with_a_new_time_makes_no_file_late(cluster: Cluster, tmp_path: Path) -> None:
-    table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD), 100)
-    with following(cluster, table, tmp_path, *ROTATING) as follower:
+def test_a_packed_file_with_a_new_time_makes_no_file_late(cluster: Cluster, tmp_path: Path) -> None:
+    table, log = create(cluster, MOVING), put(tmp_path / "1.csv", text_of(OLD), 100)
+    with following(cluster, table, tmp_path) as follower:
         await_a_look(cluster, table, follower)
-    (tmp_path / "log.csv.1.gz").write_bytes(gzip.compress(log.read_bytes()))
-    put(log, text_of(NEW), 200)
-    with following(cluster, table, tmp_path, *ROTATING) as follower:
+        (tmp_path / "1.csv.gz").write_bytes(gzip.compress(log.read_bytes()))
+        log.unlink()
+        await_a_look(cluster, table, follower)
+    put(tmp_path / "2.csv", text_of(NEW), 200)
+    with following(cluster, table, tmp_path) as follower:
         await_a_look(cluster, table, follower)
     assert stored(cluster, table) == NEW
 
@@ -137,21 +139,15 @@ def test_a_line_that_was_taken_whole_is_replaced_when_it_grows(cluster: Cluster,
 
 
 @pytest.mark.parametrize("keyed", [True, False])
-def test_a_copy_that_lacks_the_last_rows_needs_no_load(cluster: Cluster, tmp_path: Path, keyed: bool) -> None:
-    table, log = create(cluster, MOVING if keyed else NUMBERED), put(tmp_path / "log.csv", text_of(OLD))
-    shutil.copy(log, tmp_path / ".copy")
-    with following(cluster, table, tmp_path, *ROTATING) as follower:
-        await_a_look(cluster, table, follower)
+def test_a_copy_that_lacks_the_last_rows_stops_it(cluster: Cluster, tmp_path: Path, keyed: bool) -> None:
+    table, log = create(cluster, MOVING if keyed else NUMBERED), put(tmp_path / "log.csv", text_of(OLD), 100)
+    shutil.copy2(log, tmp_path / ".copy")
+    with following(cluster, table, tmp_path) as follower:
         append(log, "1,1,11\n")
         await_a_look(cluster, table, follower)
-        os.truncate(log, 0)
         (tmp_path / ".copy").rename(f"{log}.1")
-        append(log, text_of(NEW[2:]))
-        await_a_look(cluster, table, follower)
-    subprocess.run(["gzip", f"{log}.1"], check=True)
-    with following(cluster, table, tmp_path, *ROTATING) as follower:
-        await_a_look(cluster, table, follower)
-    assert stored(cluster, table) == sorted([*OLD[keyed:], NEW[0], NEW[2]])
+        assert "log.csv.1: " in follower.failure()
+    assert stored(cluster, table) == sorted([*OLD[keyed:], NEW[0]])
 
 
 @pytest.mark.parametrize("keyed", [True, False])
@@ -165,7 +161,7 @@ def test_an_edit_of_a_growing_file_is_noticed(cluster: Cluster, tmp_path: Path, 
         if keyed:
             follower.until(lambda: stored(cluster, table) == rows)
         else:
-            assert "--if-changed=edited" in follower.failure()
+            assert "table delete" in follower.failure()
 
 
 def test_hourly_logs_are_read_and_other_files_are_named(cluster: Cluster, tmp_path: Path) -> None:
@@ -201,12 +197,10 @@ def test_a_row_with_a_column_that_was_just_added_is_not_rejected(cluster: Cluste
     assert not (tmp_path / "rejects").read_text()
 
 
-@pytest.mark.parametrize("name", ["a.csv", "b.csv"])
-def test_a_follower_vouches_for_no_rows_under_new_options(cluster: Cluster, tmp_path: Path, name: str) -> None:
+def test_a_follower_vouches_for_no_rows_under_new_options(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, {**MOVING, "columns": [*MOVING["columns"], NOTE]})
     file = put(tmp_path / "a.csv", "id,account,step,note\n1,1,10,x\n")
     cluster.cli("load", table, file)
-    file = file.rename(tmp_path / name)
     with following(cluster, table, tmp_path, "--null=x") as follower:
         await_a_look(cluster, table, follower)
         append(file, "2,1,20,y\n")
@@ -232,9 +226,9 @@ def test_an_earlier_rescue_brings_no_erased_row_back(start_cluster: StartCluster
 def test_a_renamed_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, {**NUMBERED, "columns": [*NUMBERED["columns"], {"name": "at", "type": "timestamp"}]})
     log = put(tmp_path / "a.csv", "id,account,step,at\n1,1,1,2026-03-24\n")
-    with following(cluster, table, tmp_path, *ROTATING) as follower:
+    with following(cluster, table, tmp_path) as follower:
         await_a_look(cluster, table, follower)
     log.rename(f"{log}.1")
-    with following(cluster, table, tmp_path, *ROTATING, "--timezone=+02:00") as follower:
-        eventually(lambda: "other options" in follower.said() or len(stored(cluster, table)) > 1)
+    with following(cluster, table, tmp_path, "--timezone=+02:00") as follower:
+        assert "loaded with no options" in follower.failure()
     assert len(stored(cluster, table)) == 1

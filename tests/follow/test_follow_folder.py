@@ -6,9 +6,10 @@ from pathlib import Path
 
 import duckdb
 import pytest
+from conftest import StartCluster
 from feeds import MOVING, NUMBERED, as_object, stored
-from folders import HEADER, await_a_look
-from harness import Cluster
+from folders import HEADER, append, await_a_look, put
+from harness import Cluster, eventually
 from servers import following, rejects_in
 from small_tables import create, create_with, values
 
@@ -65,14 +66,56 @@ def test_it_goes_on_from_a_load_and_brings_no_row_back(cluster: Cluster, tmp_pat
     assert "1 inserted" in cluster.cli("load", table, log, "--resend").stdout
 
 
-def test_a_file_that_could_be_two_things_stops_it(cluster: Cluster, tmp_path: Path) -> None:
+def test_a_changed_file_stops_it_until_its_rows_are_deleted(cluster: Cluster, tmp_path: Path) -> None:
     table, log = create(cluster, NUMBERED), tmp_path / "log.csv"
     log.write_text(f"{HEADER}1,1,1\n")
     with following(cluster, table, tmp_path) as follower:
         follower.until(lambda: stored(cluster, table))
         log.write_text(f"{HEADER}1,1,9\n2,1,1\n")
-        assert "--if-changed=rotated" in follower.failure()
+        assert "table delete" in follower.failure()
     assert stored(cluster, table) == [(1, 1, 1)]
+    cluster.cli("table", "delete", table, "--source", log)
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, 1, 9), (2, 1, 1)])
+
+
+def test_a_moved_file_stops_it_until_its_source_is_renamed(cluster: Cluster, tmp_path: Path) -> None:
+    table, log, moved = create(cluster, NUMBERED), tmp_path / "log.csv", tmp_path / "log.csv.1"
+    log.write_text(f"{HEADER}1,1,1\n")
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: stored(cluster, table))
+        log.rename(moved)
+        assert "source rename" in follower.failure()
+    cluster.cli("source", "rename", table, log, moved)
+    log.write_text(f"{HEADER}2,1,1\n")
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == [(1, 1, 1), (2, 1, 1)]
+
+
+@pytest.mark.parametrize(("keyed", "resends"), [(True, True), (True, False), (False, True), (False, False)])
+def test_a_rescue_stops_it(start_cluster: StartCluster, tmp_path: Path, keyed: bool, resends: bool) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table, folder = create(cluster, MOVING if keyed else NUMBERED), tmp_path / "in"
+    folder.mkdir()
+    log = put(folder / "log.csv", f"{HEADER}1,1,1\n")
+    with following(cluster, table, folder) as follower:
+        await_a_look(cluster, table, follower)
+        cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=1").ok()  # As if the rescue had lost it.
+        cluster.cli("table", "purge", table)  # It waits for every replica.
+        cluster.kill(2, 3)
+        eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+        assert "declared lost" in follower.failure()
+    for _ in range(2):
+        with following(cluster, table, folder) as follower:
+            assert "source open" in follower.failure()
+    cluster.cli(*(("load", table, log, "--resend") if resends else ("source", "adopt", table, log, "--some-gone")))
+    cluster.cli("source", "open", table)
+    append(log, "2,1,1\n")
+    put(folder / "new.csv", f"{HEADER}3,1,1\n")
+    with following(cluster, table, folder) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == [(number, 1, 1) for number in range(1 if resends else 2, 4)]
 
 
 def test_a_rejected_row_that_a_new_column_lets_in_doubles_no_other(cluster: Cluster, tmp_path: Path) -> None:
@@ -80,7 +123,7 @@ def test_a_rejected_row_that_a_new_column_lets_in_doubles_no_other(cluster: Clus
     folder.mkdir()
     rows = [as_object((1, 1, 1)), {**as_object((2, 1, 1)), "note": "new"}, as_object((3, 1, 1))]
     (folder / "a.ndjson").write_text("".join(f"{json.dumps(row)}\n" for row in rows))
-    flags = ("--rejects", tmp_path / "rejects", "--if-changed=rotated")
+    flags = ("--rejects", tmp_path / "rejects")
     with following(cluster, table, folder, *flags) as follower:
         await_a_look(cluster, table, follower)
     note = {"name": "note", "type": "string", "nullable": True}

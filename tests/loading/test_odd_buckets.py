@@ -10,10 +10,9 @@ from pathlib import Path
 import duckdb
 import pytest
 from harness import Cluster
-from small_tables import create, create_with, refusal, values
-from test_delta_logs import add, checkpoint
-from test_delta_rewrites import change
-from tills import count, schema
+from small_tables import create_with, refusal, values
+from test_delta_logs import add, checkpoint, commit, put
+from tills import count
 
 
 class Bucket(ThreadingHTTPServer):
@@ -83,7 +82,7 @@ def test_an_object_with_the_name_of_a_folder_is_loaded(cluster: Cluster, bucket:
 
 
 @pytest.mark.parametrize(("status", "loaded"), [(400, []), (403, [1])])
-def test_only_a_forbidden_listing_passes_for_that_of_a_plain_folder(
+def test_a_folder_that_is_not_listed_is_plain_only_if_its_log_is_not_found(
     cluster: Cluster, bucket: Bucket, tmp_path: Path, status: int, loaded: list[int]
 ) -> None:
     table = create_with(cluster, v="int64")
@@ -100,28 +99,25 @@ def test_a_named_object_is_loaded_with_the_folder_of_its_name(cluster: Cluster, 
     assert values(cluster, table) == [1, 2]
 
 
-@pytest.mark.parametrize(
-    "hidden", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Nothing shows the table."))]
-)
+@pytest.mark.parametrize("hidden", [False, True])
 def test_a_delta_table_that_may_not_be_listed_is_refused(
     cluster: Cluster, bucket: Bucket, tmp_path: Path, hidden: bool
 ) -> None:
+    table, folder = create_with(cluster), "s3://lake/pay/de"
     duckdb.sql(f"copy (select 1 k, 1 id) to '{tmp_path}/a.parquet'")
     bucket.objects = {"pay/de/a.parquet": (tmp_path / "a.parquet").read_bytes(), f"pay/_delta_log/{0:020}.json": b"{}"}
     bucket.status_of_folders, bucket.hides_logs = 403, hidden
-    assert "Delta" in cluster.cli("load", create_with(cluster), "s3://lake/pay/de", check=False).stderr
+    assert ("--live-files" if hidden else "load TABLE s3://lake/pay`") in refusal(cluster, table, folder)
+    assert count(cluster, table) == 0
+    cluster.cli("load", table, folder, "--live-files", check=False)
+    assert count(cluster, table) == hidden
 
 
-def test_live_files_lose_no_value_of_a_log_that_may_not_be_listed(
-    cluster: Cluster, bucket: Bucket, tmp_path: Path
-) -> None:
-    table = create_with(cluster, v="string")
-    duckdb.sql(f"copy (select 1 k, 1 id) to '{tmp_path}/a.parquet'")
-    log = b'{"add": {"path": "Xq/a.parquet", "partitionValues": {"v": "FR"}}}'
-    bucket.objects = {"pay/Xq/a.parquet": (tmp_path / "a.parquet").read_bytes(), f"pay/_delta_log/{0:020}.json": log}
-    bucket.status_of_folders = 403
-    cluster.cli("load", table, "s3://lake/pay/Xq", "--live-files", check=False)
-    assert values(cluster, table) in ([], ["FR"])
+def test_text_needs_no_look_for_a_log(cluster: Cluster, bucket: Bucket) -> None:
+    table = create_with(cluster, v="int64")
+    bucket.objects, bucket.status_of_folders, bucket.hides_logs = {"sales/a.csv": b"k,id,v\n1,1,1\n"}, 403, True
+    cluster.cli("load", table, "s3://lake/sales")
+    assert values(cluster, table) == [1]
 
 
 def upload(bucket: Bucket, root: Path) -> None:
@@ -140,35 +136,40 @@ def upload(bucket: Bucket, root: Path) -> None:
 def test_a_checkpoint_is_found_by_name(
     cluster: Cluster, bucket: Bucket, tmp_path: Path, form: str, last: dict[str, object]
 ) -> None:
-    table, flags = create_with(cluster, v="string"), ("--live-files", "--folders=columns")
-    checkpoint(tmp_path, form, {"partitionColumns": ["v"]})
+    table = create_with(cluster, v="string")
+    put(tmp_path, "Xq/a.parquet", 1)
+    checkpoint(tmp_path, form, {}, {"add": {"path": "Xq/a.parquet", "partitionValues": {"v": "FR"}}})
     (tmp_path / "_delta_log/_last_checkpoint").write_text(json.dumps({"version": 10, **last}))
-    add(tmp_path, "a.parquet", 1)
+    add(tmp_path, "b.parquet", 2, v="DE")
     upload(bucket, tmp_path)
-    assert "only its log has" in refusal(cluster, table, "s3://lake/pay/a.parquet", *flags)
+    cluster.cli("load", table, "s3://lake/pay")
+    assert values(cluster, table) == ["FR", "DE"]
 
 
-def test_live_files_lose_no_value_of_a_log_that_may_not_be_read(
+def test_a_log_that_may_not_be_read_passes_for_no_plain_folder(
     cluster: Cluster, bucket: Bucket, tmp_path: Path
 ) -> None:
     table = create_with(cluster, v="string")
     add(tmp_path, "Xq/a.parquet", 1, v="FR")
-    add(tmp_path, "b.parquet", 2)
     upload(bucket, tmp_path)
     bucket.objects["pay/_delta_log"] = b""  # Its listings have no folders otherwise.
     bucket.status_of_folders, bucket.hides_logs = 200, True
-    assert "s3:GetObject" in refusal(cluster, table, "s3://lake/pay/Xq", "--live-files")
-    cluster.cli("load", table, "s3://lake/pay/b.parquet", "--live-files")
+    assert "Delta" in refusal(cluster, table, "s3://lake/pay/Xq", "--live-files")
+    assert "_delta_log" in refusal(cluster, table, "s3://lake/pay", "--live-files")
+    assert count(cluster, table) == 0
 
 
-def test_a_rewrite_in_s3_doubles_no_row(cluster: Cluster, bucket: Bucket, tmp_path: Path) -> None:
-    table, job = create(cluster, schema()), ("s3://lake/pay", "--live-files")
-    change(tmp_path, {"a": [1, 2]})
-    upload(bucket, tmp_path)
-    cluster.cli("load", table, *job)
-    change(tmp_path, {"b": [2]}, "a")
-    upload(bucket, tmp_path)
-    assert "--source=s3://lake/pay/a.parquet" in refusal(cluster, table, *job)
-    cluster.cli("table", "delete", table, "--source=s3://lake/pay/a.parquet")
-    cluster.cli("load", table, *job)
-    assert count(cluster, table) == 1
+def test_a_rewrite_in_s3_keeps_no_deleted_row(cluster: Cluster, bucket: Bucket, tmp_path: Path) -> None:
+    def ids_after_a_load() -> list[int]:
+        upload(bucket, tmp_path)
+        cluster.cli("load", table, "s3://lake/pay/", "--live-files")
+        return values(cluster, table, "id")
+
+    table = create_with(cluster)
+    add(tmp_path, "a.parquet", 1)
+    assert ids_after_a_load() == [1]
+    add(tmp_path, "b.parquet", 2)
+    assert ids_after_a_load() == [1, 2]
+    put(tmp_path, "c.parquet", 3)
+    commit(tmp_path, add={"path": "c.parquet"}, remove={"path": "a.parquet"})
+    assert ids_after_a_load() == [2, 3]

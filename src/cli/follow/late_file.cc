@@ -2,28 +2,29 @@
 
 namespace th::follow {
 
-Result<std::vector<Applied>> find_applied(std::span<const load::NamedFile> files) {
-  std::vector<Applied> applied;
-  for (const load::NamedFile& named : files)
-    applied.push_back({TH_TRY(rows_known(named)), named.earlier ? named.earlier->origin->modified_ns : 0});
-  return applied;
+Result<Applied> find_applied(const load::NamedFile& named) {
+  if (!named.earlier) return Applied();
+  const std::uint64_t begun = TH_TRY(match_of(named.file, *named.earlier)).same_text_rows;
+  return Applied{std::min(begun, named.earlier->position), begun, named.earlier->origin->modified_ns};
 }
 
-Result<> check_late_rows(const Schema& schema, FileRows late, FileRows newer) {
-  RowHasher hasher(schema, kMaxColumns);
+Result<> check_late_rows(const load::RemoteTable& table, const load::CheckedFile& late, const load::CheckedFile& newer,
+                         const RowClash& rows) {
+  RowHasher hasher(table.schema(), kMaxColumns);
   std::vector<std::uint64_t> keys;
-  TH_TRY(late.file.visit(late.after, late.through, [&](const ReadRow& row) { keys.push_back(hasher.hash_of(row)); }));
+  TH_TRY(
+      late.visit(rows.late.after, rows.late.through, [&](const ReadRow& row) { keys.push_back(hasher.hash_of(row)); }));
   std::ranges::sort(keys);
   std::uint64_t undone = 0;
-  TH_TRY(newer.file.visit(newer.after, newer.through, [&](const ReadRow& row) {
+  TH_TRY(newer.visit(rows.newer.after, rows.newer.through, [&](const ReadRow& row) {
     if (std::ranges::binary_search(keys, hasher.hash_of(row))) ++undone;
   }));
   if (undone == 0) return {};
-  return fail(
-      Code::conflict, "ambiguous_source",
-      "{}: it is older than {}, which is loaded, and would replace {} of that file's rows. If it should, `touch` "
-      "it. Otherwise move it out of the folder, and `tallyhost load --on-conflict=skip` adds its other rows",
-      late.file.path(), newer.file.path(), undone);
+  return fail(Code::conflict, "ambiguous_source",
+              "{0}: it is older than {1}, which is loaded, and would replace {2} of that file's rows. If it was loaded "
+              "under another name, run `tallyhost source rename {3} OLD_NAME {4}`. If its rows should win, `touch` it. "
+              "Otherwise move it out of the folder, and `tallyhost load --on-conflict=skip` adds its other rows",
+              late.path(), newer.path(), undone, table.name(), load::shell_word(late.path()));
 }
 
 }  // namespace th::follow

@@ -5,8 +5,11 @@
 
 #include <charconv>
 #include <nlohmann/json.hpp>
+#include <set>
 
-#include "cli/load/input.h"
+#include "base/contains.h"
+#include "base/hash.h"
+#include "cli/load/file_options.h"
 #include "cli/load/places.h"
 
 namespace th::load {
@@ -50,32 +53,33 @@ std::map<std::string, std::string> column_types(const json& schema_text) {
   return types;
 }
 
-void note_layout(const json& action, DeltaLog& log) {
-  if (member(action, "/metaData").is_object()) {
-    const json mode = member(action, "/metaData/configuration/delta.columnMapping.mode");
-    log.maps_columns = !mode.is_null() && mode != "none";
-    log.partition_columns.clear();
-    for (const json& name : member(action, "/metaData/partitionColumns")) {
-      if (name.is_string()) log.partition_columns.insert(name.get<std::string>());
-    }
-    log.column_types = column_types(member(action, "/metaData/schemaString"));
-  }
+// An empty text is no value there either.
+FolderValues partition_in(const json& action) {
+  FolderValues partition;
   const json values = member(action, "/add/partitionValues");
   for (const auto& [column, value] : values.items()) {
-    log.partition_columns.insert(column);
-    if (value.is_string() && value.get<std::string>().ends_with('Z'))
-      log.values_in_utc[{path_in(action, "add").value_or(""), column}] = value;
+    const std::string text = value.is_string() ? value.get<std::string>() : value.is_null() ? "" : value.dump();
+    partition[column] = text.empty() ? std::nullopt : std::optional(text);
   }
+  return partition;
+}
+
+bool has_vector(const json& action, const std::string& kind) {
+  return !member(action, "/" + kind + "/deletionVector").is_null();
+}
+
+// As for a shallow clone.
+bool lies_outside(const std::string& name) {
+  return name.starts_with('/') || name.contains(":/") || ("/" + name).contains("/../");
 }
 
 // One action in each line.
 Result<Bytes> read_actions(const std::string& path) {
   const Descriptor file = path.ends_with(".parquet") ? TH_TRY(open_path(path)) : Descriptor();
   const std::unique_ptr<Stream> text =
-      file ? TH_TRY(convert_nested(file.get(),
-                                   {"add.path", "add.partitionValues", "add.deletionVector.storageType", "remove.path",
-                                    "remove.deletionVector.storageType", "sidecar.path", "metaData.configuration",
-                                    "metaData.partitionColumns", "metaData.schemaString"}))
+      file ? TH_TRY(convert_nested(file.get(), {"add.path", "add.partitionValues", "add.deletionVector.storageType",
+                                                "sidecar.path", "metaData.id", "metaData.configuration",
+                                                "metaData.schemaString", "protocol.readerFeatures"}))
            : TH_TRY(open_input(path, nullptr)).text;
   Bytes lines;
   for (;;) {
@@ -85,40 +89,85 @@ Result<Bytes> read_actions(const std::string& path) {
   }
 }
 
-Result<> for_each_action(const std::string& path, Fn<void(const json&)> take) {
-  const Result<Bytes> lines = read_actions(path);
-  if (!lines) return fail(lines.error().code, lines.error().reason, "{}: {}", path, lines.error().detail);
-  for (const auto line : absl::StrSplit(*lines, '\n', absl::SkipWhitespace())) {
+Result<> for_each_line(std::string_view lines, Fn<void(const json&)> take) {
+  for (const auto line : absl::StrSplit(absl::string_view(lines.data(), lines.size()), '\n', absl::SkipWhitespace())) {
     const json action = json::parse(line, nullptr, /*allow_exceptions=*/false);
-    if (!action.is_object()) return fail(Code::bad_request, "lake_table", "{} has a line that is no JSON object", path);
+    if (!action.is_object()) return fail(Code::bad_request, "lake_table", "it has a line that is no JSON object");
     take(action);
   }
   return {};
 }
 
-// The actions of one commit or checkpoint have no order, and may remove a file with one deletion vector and add it with
-// another.
-Result<> replay(const std::string& folder, std::vector<std::string> parts, DeltaLog& log) {
-  std::set<std::string> added_whole;
-  for (std::size_t at = 0, listed = parts.size(); at < parts.size(); ++at) {
-    const auto take = [&](const json& action) {
-      note_layout(action, log);
-      if (const auto sidecar = path_in(action, "sidecar"); sidecar && at < listed)
-        parts.push_back("_sidecars/" + sidecar->substr(sidecar->rfind('/') + 1));
-      for (const std::string kind : {"add", "remove"}) {
-        const std::optional<std::string> name = path_in(action, kind);
-        if (!name) continue;
-        log.files[*name] = Liveness::doubtful;
-        if (!member(action, "/" + kind + "/deletionVector").is_null()) continue;
-        added_whole.erase(*name);
-        if (kind == "add") added_whole.insert(*name);
-      }
-    };
-    TH_TRY(for_each_action(folder + "/" + parts[at], take));
-  }
-  for (const std::string& name : added_whole) log.files[name] = Liveness::live;
-  return {};
+Result<> for_each_action(const std::string& path, Fn<void(const json&)> take) {
+  const Result<Bytes> lines = read_actions(path);
+  const Result<> read = lines ? for_each_line(*lines, std::move(take)) : std::unexpected(lines.error());
+  return read ? read : explain(path, false, read.error());
 }
+
+// The state of a table after some of its versions.
+class Replay {
+ public:
+  // The actions of one commit or checkpoint have no order. They may remove a file with one deletion vector, and add it
+  // with another.
+  Result<> add_version(const std::string& folder, std::vector<std::string> parts) {
+    std::set<std::string> added;
+    for (std::size_t at = 0, listed = parts.size(); at < parts.size(); ++at) {
+      const auto take = [&](const json& action) {
+        if (const auto sidecar = path_in(action, "sidecar"); sidecar && at < listed)
+          parts.push_back("_sidecars/" + sidecar->substr(sidecar->rfind('/') + 1));
+        if (member(action, "/metaData").is_object()) metadata_ = action["metaData"];
+        if (member(action, "/protocol").is_object()) features_ = member(action, "/protocol/readerFeatures");
+        if (const auto name = path_in(action, "remove"); name && !added.contains(*name)) remove(*name);
+        if (const auto name = path_in(action, "add")) add(*added.insert(*name).first, action);
+      };
+      TH_TRY(for_each_action(folder + "/" + parts[at], take));
+    }
+    return {};
+  }
+
+  Result<DeltaSnapshot> finish(const std::string& root, std::uint64_t version) && {
+    if (const std::string why = obstacle(); !why.empty())
+      return fail(Code::bad_request, "lake_table", "the Delta table {} {} export it to plain files", root, why);
+    const json id = member(metadata_, "/id");
+    return DeltaSnapshot{root, id.is_string() ? id.get<std::string>() : "", version, std::move(files_),
+                         column_types(member(metadata_, "/schemaString"))};
+  }
+
+ private:
+  void remove(const std::string& name) {
+    files_.erase(name);
+    with_vectors_.erase(name);
+  }
+
+  void add(const std::string& name, const json& action) {
+    remove(name);
+    files_[name] = partition_in(action);
+    if (has_vector(action, "add")) with_vectors_.insert(name);
+  }
+
+  std::string obstacle() const {
+    constexpr std::array<std::string_view, 10> kHarmlessFeatures{
+        "columnMapping", "deletionVectors",     "timestampNtz", "typeWidening",        "typeWidening-preview",
+        "v2Checkpoint",  "vacuumProtocolCheck", "variantType",  "variantType-preview", "variantShredding"};
+    if (const json mode = member(metadata_, "/configuration/delta.columnMapping.mode");
+        !mode.is_null() && mode != "none")
+      return "maps its column names, which cannot be read;";
+    if (!with_vectors_.empty())
+      return "has deletion vectors, which cannot be read; run REORG TABLE with APPLY (PURGE) on it, or";
+    for (const json& feature : features_) {
+      if (!feature.is_string() || !contains(kHarmlessFeatures, feature.get<std::string>()))
+        return fmt::format("has the feature {}, which cannot be read;", feature.dump());
+    }
+    if (std::ranges::any_of(files_, [](const auto& file) { return lies_outside(file.first); }))
+      return "has files outside its folder, which are not read;";
+    return "";
+  }
+
+  DeltaFiles files_;
+  std::set<std::string> with_vectors_;
+  json metadata_;
+  json features_;
+};
 
 // The files to read, by version. A checkpoint is V.checkpoint.parquet, V.checkpoint.UUID.json or .parquet, or all of
 // V.checkpoint.PART.PARTS.parquet.
@@ -131,7 +180,7 @@ struct Listing {
       std::uint64_t parts = 1;
       if (!absl::SimpleAtoi(words[0], &version) || (words.back() != "json" && words.back() != "parquet")) continue;
       if (words.size() == 2 && words[1] == "json") versions[version] = {name};
-      if (words[1] == "checkpoint" && (words.size() < 5 || absl::SimpleAtoi(words[3], &parts)))
+      if (words.size() > 2 && words[1] == "checkpoint" && (words.size() < 5 || absl::SimpleAtoi(words[3], &parts)))
         checkpoints[{version, parts}].push_back(name);
     }
     std::erase_if(checkpoints, [](const auto& one) { return one.second.size() < one.first.second; });
@@ -183,35 +232,47 @@ Result<std::vector<std::string>> names_in_log(const std::string& folder) {
 
 }  // namespace
 
-Result<DeltaLog> DeltaLog::read(const std::string& folder) {
+Result<DeltaSnapshot> DeltaSnapshot::read(const std::string& root) {
+  const std::string folder = root + "/_delta_log";
   const Listing listing(TH_TRY(names_in_log(folder)));
-  DeltaLog log{.has_checkpoint = listing.first_version > 0, .next_version = listing.first_version};
+  if (listing.versions.empty()) return fail(Code::bad_request, kNoCommit, "the Delta table {} has no commit", root);
+  Replay replay;
+  std::uint64_t next = listing.first_version;
   for (const auto& [version, parts] : listing.versions) {
-    if (std::exchange(log.next_version, version + 1) != version) {
-      log.has_gap = true;
-      log.files.clear();
-    }
-    TH_TRY(replay(folder, parts, log));
+    if (version != next) return fail(Code::bad_request, "lake_table", "{} lacks {}", folder, commit_name(next));
+    TH_TRY(replay.add_version(folder, parts));
+    ++next;
   }
-  return log;
+  return std::move(replay).finish(root, next - 1);
 }
 
-Liveness DeltaLog::liveness_of(const std::string& name) const {
-  const auto found = files.find(name);
-  return found != files.end() ? found->second : has_gap ? Liveness::doubtful : Liveness::uncommitted;
-}
-
-Result<std::optional<DeltaCommit>> DeltaCommit::read(const std::string& folder, std::uint64_t version) {
-  const std::string path = folder + "/" + commit_name(version);
+Result<std::optional<DeltaCommit>> DeltaCommit::read(const std::string& root, std::uint64_t version) {
+  const std::string path = root + "/_delta_log/" + commit_name(version);
   if (!TH_TRY(is_there(path))) return std::nullopt;
-  DeltaCommit commit;
-  const auto take = [&commit](const json& action) {
-    if (const auto name = path_in(action, "add")) commit.added[*name] = member(action, "/add/dataChange") != false;
-    if (const auto name = path_in(action, "remove"))
-      commit.removed[*name] = member(action, "/remove/dataChange") != false;
+  const Result<Bytes> text = read_actions(path);
+  Result<DeltaCommit> commit = text ? parse(*text) : std::unexpected(text.error());
+  if (!commit) return explain(path, false, commit.error());
+  return *std::move(commit);
+}
+
+Result<DeltaCommit> DeltaCommit::parse(std::string_view text) {
+  DeltaCommit commit{.hash = checksum(text)};
+  bool moves_out = false;
+  bool moves_in = false;
+  const auto take = [&](const json& action) {
     if (member(action, "/commitInfo/operation") == "RESTORE") commit.restores = true;
+    if (path_in(action, "remove")) (member(action, "/remove/dataChange") == false ? moves_out : commit.deletes) = true;
+    const std::optional<std::string> name = path_in(action, "add");
+    if (!name) return;
+    if (has_vector(action, "add") || lies_outside(*name)) commit.deletes = true;
+    if (member(action, "/add/dataChange") == false) {
+      moves_in = true;
+    } else {
+      commit.appended[*name] = partition_in(action);
+    }
   };
-  TH_TRY(for_each_action(path, take));
+  TH_TRY(for_each_line(text, take));
+  if (moves_out && (!moves_in || !commit.appended.empty())) commit.deletes = true;
   return commit;
 }
 

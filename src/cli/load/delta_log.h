@@ -2,47 +2,43 @@
 
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/result.h"
+#include "ingest/formats/read_options.h"
 
+// Reads the _delta_log of a Delta table, whose root may be in S3.
 namespace th::load {
 
-enum class Liveness : std::uint8_t {
-  live,         // All its rows are the table's.
-  doubtful,     // It was removed or has a deletion vector, or a part of the log is missing.
-  uncommitted,  // None of its rows is the table's, but a later commit may add it.
-};
+// By their paths from the table's root, with their partition values.
+using DeltaFiles = std::map<std::string, FolderValues>;
+
+// The reason of a failure for a log that has no version yet.
+inline constexpr const char* kNoCommit = "no_commit";
 
 // A Delta table at its latest version.
-struct DeltaLog {
-  // Reads the latest whole checkpoint in a _delta_log folder, which may be in S3, and the commits after it. Where S3
-  // forbids a listing, they are sought by name.
-  static Result<DeltaLog> read(const std::string& folder);
-  // `name` is a path from the table's folder.
-  Liveness liveness_of(const std::string& name) const;
+struct DeltaSnapshot {
+  // Reads the latest whole checkpoint, and the commits after it. Where S3 forbids a listing, they are sought by name.
+  // It refuses a table whose rows are not simply those of its files, as with deletion vectors.
+  static Result<DeltaSnapshot> read(const std::string& root);
 
-  std::map<std::string, Liveness> files;  // All that it names.
-  std::set<std::string> partition_columns;
+  std::string root;
+  std::string table_id;
+  std::uint64_t version = 0;
+  DeltaFiles files;
   std::map<std::string, std::string> column_types;  // Those that are not nested.
-  // By file and column, the partition values that end in Z, as a time in UTC does.
-  std::map<std::pair<std::string, std::string>, std::string> values_in_utc;
-  bool maps_columns = false;  // The names in its files need not be the table's.
-  bool has_gap = false;
-  bool has_checkpoint = false;  // One drops old removals.
-  std::uint64_t next_version = 0;
 };
 
-// What one commit did to a table's files.
+// What one commit did to the table's rows.
 struct DeltaCommit {
-  // Nothing if it has been cleaned away. A checkpoint does not say which commit added a file.
-  static Result<std::optional<DeltaCommit>> read(const std::string& folder, std::uint64_t version);
+  // Nothing if it has been cleaned away, or has yet to be made.
+  static Result<std::optional<DeltaCommit>> read(const std::string& root, std::uint64_t version);
+  static Result<DeltaCommit> parse(std::string_view text);
 
-  // With each file, whether the table's rows changed by that. In a compaction they do not.
-  std::map<std::string, bool> added;
-  std::map<std::string, bool> removed;
-  bool restores = false;  // It adds files of an earlier version again.
+  std::uint64_t hash = 0;  // Of its text.
+  DeltaFiles appended;     // None for a compaction, which only moves rows between files.
+  bool deletes = false;    // It may have deleted or changed rows.
+  bool restores = false;   // It has put the table back to an earlier version.
 };
 
 }  // namespace th::load

@@ -6,8 +6,8 @@
 
 #include "cli/commands.h"
 #include "cli/export/layout.h"
+#include "cli/load/delta_partitions.h"
 #include "cli/load/lake_tables.h"
-#include "cli/load/partition_times.h"
 #include "cli/load/places.h"
 #include "ingest/formats/column_names.h"
 #include "ingest/formats/encoding.h"
@@ -30,6 +30,19 @@ bool skips_a_columns_folder(const std::string& path, const FolderValues& given, 
     if (!column) return names.fits_several(folder.first) && !given.contains(folder.first);
     return std::ranges::none_of(given, [&](const auto& one) { return names.find(one.first) == column; });
   });
+}
+
+Result<std::string> folders_of(const std::string& path, bool give_columns, const Schema* table) {
+  // A folder that the path leaves again says nothing of the file.
+  const bool turns_back = !is_s3(path) && path.contains("/../");
+  const std::string direct = turns_back ? std::filesystem::path(path).lexically_normal().string() : path;
+  if (give_columns && path != "-" && !is_s3(path) && skips_a_columns_folder(path, folder_values(direct), table)) {
+    return fail(
+        Code::bad_request, "ambiguous",
+        "only the folders in its path count, but it also lies in one such as country=DE/ that the path skips; give "
+        "its whole path without links, or set folders=ignore");
+  }
+  return direct.substr(0, direct.rfind('/') + 1);
 }
 
 // Writers spell a number with a point there, but a text as it is, and the path does not say which it was.
@@ -60,10 +73,10 @@ void FileOptions::add_flags(CLI::App& command) {
       ->check(CLI::IsMember({"whole", "skip"}))
       ->group("Reading");
   command
-      .add_option("--partition-timezone", partition_timezone, "In which a Delta table's writer named folders of times")
+      .add_option("--partition-timezone", partition_timezone, "In which a Delta table's writer spelled partition times")
       ->type_name("ZONE")
       ->group("Reading");
-  command.add_flag("--live-files", live_files, "These files of a Delta, Hudi or Iceberg table hold only its live rows")
+  command.add_flag("--live-files", live_files, "Read Parquet as plain files, though it may be Hudi's or Iceberg's")
       ->group("Reading");
 }
 
@@ -86,7 +99,8 @@ void FileOptions::follow(Query recorded) {
 }
 
 Result<Query> FileOptions::query_for(const std::string& path, const Input& input, const Schema* table) const {
-  if (input.parquet && path != "-") TH_TRY(check_lake_file(path, live_files));
+  // A schema that holds removed rows too does no harm.
+  if (input.parquet && path != "-" && table != nullptr && !delta) TH_TRY(check_lake_file(path, live_files));
   Query query = read;
   std::error_code not_local;  // A link may have another name than its file.
   query.merge(exports::options_for(std::filesystem::canonical(path, not_local).string()));
@@ -94,22 +108,14 @@ Result<Query> FileOptions::query_for(const std::string& path, const Input& input
   // The converter applies it to floats, and to no text.
   const bool only_floats = input.parquet && nan_is_null();
   if (only_floats) query.erase("null");
-  // A folder that the path leaves again says nothing of the file.
-  const bool turns_back = !is_s3(path) && path.contains("/../");
-  const std::string direct = turns_back ? std::filesystem::path(path).lexically_normal().string() : path;
-  const FolderValues values = folders == "ignore" ? FolderValues() : folder_values(direct);
-  if (folders == "columns" && path != "-" && !is_s3(path) && skips_a_columns_folder(path, values, table)) {
-    return fail(
-        Code::bad_request, "ambiguous",
-        "only the folders in its path count, but it also lies in one such as country=DE/ that the path skips; give "
-        "its whole path without links, or set folders=ignore");
-  }
+  const std::string named = folders == "ignore" ? ""
+                            : delta             ? TH_TRY(partition_folders(*this, path, table))
+                                                : TH_TRY(folders_of(path, folders == "columns", table));
+  const FolderValues values = folder_values(named);
   const auto mark = query.find("decimal_mark");
   if (folders == "columns" && table != nullptr && mark != query.end() && mark->second == "comma")
     TH_TRY(check_points(values, *table));
-  if (!values.empty()) query["folders"] = direct.substr(0, direct.rfind('/') + 1);
-  if (input.parquet && folders == "columns" && table != nullptr && !values.empty())
-    query["folders"] += TH_TRY(zoned_folders(*this, path, values, input, *table));
+  if (!values.empty()) query["folders"] = named;
   const auto is_nan = [](const auto& folder) { return folder.second == "nan"; };
   if (only_floats && std::ranges::any_of(values, is_nan) && query["null_folders"] != "keep")
     query["null_folders"] = "nan";

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
+#include "cli/load/delta_log.h"
 #include "cli/load/input.h"
 
 namespace th::load {
@@ -15,8 +16,9 @@ struct FileOptions {
   Query read;
   std::string folders;             // Empty, "columns" or "ignore".
   std::string last_line;           // Empty, "whole" or "skip": for one without a line end.
-  std::string partition_timezone;  // In which a Delta table names the folders of instants.
+  std::string partition_timezone;  // In which a Delta table spells the instants of its partitions.
   bool live_files = false;
+  std::shared_ptr<const DeltaSnapshot> delta;  // If set, the files are among these.
 
   void add_flags(CLI::App& command);
   bool any() const {

@@ -132,16 +132,17 @@ Result<> search(std::string folder, const std::vector<std::string>& names, Found
 
 }  // namespace
 
-Result<bool> shows_object(const std::string& path) {
+Result<bool> has_object(const std::string& path) {
   const auto object = TH_TRY(open_object_store(folder_of(path)))->open(name_in(path));
   if (object) return TH_TRY((*object)->size()) > 0;
-  if (object.error().code == Code::not_found || object.error().reason == kS3Forbids) return false;
+  if (object.error().code == Code::not_found) return false;
   return std::unexpected(object.error());
 }
 
 Result<bool> is_there(const std::string& path) {
   std::error_code ignored;
-  return is_s3(path) ? shows_object(path) : fs::exists(path, ignored);
+  const Result<bool> found = is_s3(path) ? has_object(path) : fs::exists(path, ignored);
+  return !found && found.error().reason == kS3Forbids ? false : found;
 }
 
 Result<Descriptor> download(const std::string& path) {
@@ -183,7 +184,7 @@ Result<std::vector<std::string>> expand_folders(std::span<const std::string> pat
     if (exports::is_marker(path)) return unfinished(folder_of(path));
     const auto names = path == "-" ? std::nullopt : TH_TRY(names_in(path, /*is_outermost=*/true, found));
     const std::size_t before = found.files.size();
-    if (names && is_s3(path) && has_rows(name_in(path)) && TH_TRY(shows_object(path))) found.files.push_back(path);
+    if (names && is_s3(path) && has_rows(name_in(path)) && TH_TRY(is_there(path))) found.files.push_back(path);
     if (names) TH_TRY(search(path, *names, found));
     if (names && found.files.size() == before)
       return fail(Code::not_found, "no_files", "{} has no file of CSV, TSV, JSON or Parquet, by their names", path);

@@ -25,8 +25,8 @@ Result<FolderFiles> files_in(const std::string& folder);
 Result<std::vector<std::string>> expand_folders(std::span<const std::string> paths);
 
 // Whether S3 has bytes under this name. To a role that may not list, it answers 403 for a missing object.
-Result<bool> shows_object(const std::string& path);
-// The same for a path that may be a local one.
+Result<bool> has_object(const std::string& path);
+// The same for a path that may be a local one. What S3 forbids is not there.
 Result<bool> is_there(const std::string& path);
 
 }  // namespace th::load

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cli/follow/folder_plan.h"
+
+namespace th::follow {
+
+// A file that is there and has bytes.
+struct FoundFile {
+  std::string path;  // Through which it is read. Its folders may name columns.
+  Stamp stamp;
+  bool is_listed = true;  // Otherwise it is only remembered.
+};
+
+struct FolderScan {
+  // `remembered` are files elsewhere, by their whole paths. Each is also sought packed.
+  static Result<FolderScan> take(const std::string& folder, const std::vector<std::string>& remembered);
+
+  std::map<std::string, FoundFile> files;  // By their whole paths without links, so that each is there once.
+  std::set<std::string> left_out;          // For their extensions.
+  bool is_settled = true;                  // Otherwise a file has gone meanwhile, and its packed form may be missing.
+};
+
+}  // namespace th::follow
