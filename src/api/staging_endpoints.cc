@@ -21,14 +21,14 @@ Result<std::uint64_t> number_in(const Exchange& exchange, std::string_view heade
 }
 
 // The catalog judges whether the table still has this id.
-Result<TableId> meant_table(const ApiParts& parts, const Exchange& exchange) {
-  TH_TRY(check_staging_level(parts.env.level));
+Result<TableId> meant_table(const Exchange& exchange) {
+  TH_TRY(check_staging_level(exchange.caller.catalog->level));
   if (const std::optional<TableId> id = TH_TRY(table_id_of(exchange))) return *id;
   return table_of(exchange);
 }
 
-Result<TableId> meant_stage(const ApiParts& parts, const Exchange& exchange) {
-  TH_TRY(check_staging_level(parts.env.level));
+Result<TableId> meant_stage(const Exchange& exchange) {
+  TH_TRY(check_staging_level(exchange.caller.catalog->level));
   TableId stage;
   if (absl::SimpleAtoi(exchange.parameters[1], &stage.value)) return stage;
   return fail(Code::bad_request, "bad_id", "a stage's id is the number that its beginning gave");
@@ -43,7 +43,7 @@ Result<std::string> source_in(const Exchange& exchange, const std::string& optio
 }
 
 Result<> change_mirror(ApiParts& parts, Exchange& exchange, bool ends) {
-  const TableId table = TH_TRY(meant_table(parts, exchange));
+  const TableId table = TH_TRY(meant_table(exchange));
   std::string source = TH_TRY(source_in(exchange, "source"));
   if (source.empty()) return fail(Code::bad_request, "bad_option", "name the mirror's source with ?source=");
   return change_catalog(parts, exchange, SetMirror{exchange.parameters[0], table, std::move(source), ends});
@@ -52,7 +52,7 @@ Result<> change_mirror(ApiParts& parts, Exchange& exchange, bool ends) {
 }  // namespace
 
 Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
-  BeginStage begin{exchange.parameters[0], TH_TRY(meant_table(parts, exchange))};
+  BeginStage begin{exchange.parameters[0], TH_TRY(meant_table(exchange))};
   begin.version = TH_TRY(number_in(exchange, "tallyhost-table-version"));
   begin.mirror = TH_TRY(source_in(exchange, "mirror"));
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
@@ -68,7 +68,7 @@ Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
 
 // Its key is not kept, as it would soon push out those of other changes.
 Result<> renew_stage(ApiParts& parts, Exchange& exchange) {
-  const RenewStage renew{exchange.parameters[0], TH_TRY(meant_stage(parts, exchange))};
+  const RenewStage renew{exchange.parameters[0], TH_TRY(meant_stage(exchange))};
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
   origin.key.reset();
   parts.cluster.change(renew, exchange.answer<Unheard>(render_unheard), std::move(origin));
@@ -77,7 +77,7 @@ Result<> renew_stage(ApiParts& parts, Exchange& exchange) {
 
 // Slices only save time, so a stage that this node does not know has nothing to wait for.
 Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
-  const TableId id = TH_TRY(meant_stage(parts, exchange));
+  const TableId id = TH_TRY(meant_stage(exchange));
   const Catalog& catalog = *exchange.caller.catalog;
   const StagedTable* stage = catalog.stage_of(exchange.parameters[0]);
   std::vector<NodeId> hosts;
@@ -95,11 +95,11 @@ Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> swap_stage(ApiParts& parts, Exchange& exchange) {
-  return change_catalog(parts, exchange, SwapStage{exchange.parameters[0], TH_TRY(meant_stage(parts, exchange))});
+  return change_catalog(parts, exchange, SwapStage{exchange.parameters[0], TH_TRY(meant_stage(exchange))});
 }
 
 Result<> abandon_stage(ApiParts& parts, Exchange& exchange) {
-  return change_catalog(parts, exchange, AbandonStage{exchange.parameters[0], TH_TRY(meant_stage(parts, exchange))});
+  return change_catalog(parts, exchange, AbandonStage{exchange.parameters[0], TH_TRY(meant_stage(exchange))});
 }
 
 Result<> set_mirror(ApiParts& parts, Exchange& exchange) { return change_mirror(parts, exchange, /*ends=*/false); }
@@ -107,7 +107,7 @@ Result<> set_mirror(ApiParts& parts, Exchange& exchange) { return change_mirror(
 Result<> end_mirror(ApiParts& parts, Exchange& exchange) { return change_mirror(parts, exchange, /*ends=*/true); }
 
 Result<> reopen_table(ApiParts& parts, Exchange& exchange) {
-  const TableId table = TH_TRY(meant_table(parts, exchange));
+  const TableId table = TH_TRY(meant_table(exchange));
   const std::uint64_t losses = TH_TRY(number_in(exchange, kLossesHeader));
   return change_catalog(parts, exchange, ReopenTable{exchange.parameters[0], table, losses});
 }

@@ -225,7 +225,9 @@ Result<> run(Catalog& catalog, const FinishTableJob& finish) {
   const auto pending = catalog.table_jobs.find(finish.name);
   if (pending == catalog.table_jobs.end()) return {};
   const TableJob& job = pending->second;
-  if (job.table.id != finish.job.table.id || job.table.version != finish.job.table.version) return {};
+  if (job.table.id != finish.job.table.id || job.table.version != finish.job.table.version ||
+      job.fence != finish.job.fence)
+    return {};
   if (!job.drop && !finish.name.contains('#')) catalog.tables[finish.name] = job.table;
   catalog.table_jobs.erase(pending);
   ++catalog.version;

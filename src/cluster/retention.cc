@@ -15,8 +15,8 @@ struct Rule {
 };
 
 // A job lasts for as long as any partition has no leader. The others have its version, and go by the longer retention.
-Rule rule_of(const Catalog& catalog, const std::string& name) {
-  const TableInfo& table = catalog.tables.at(name);
+// A table that is being altered has no stage.
+Rule rule_of(const Catalog& catalog, const std::string& name, const TableInfo& table) {
   const auto job = catalog.table_jobs.find(name);
   if (job == catalog.table_jobs.end()) return {table.version, table.schema.retention_s};
   const TableInfo& coming = job->second.table;
@@ -43,16 +43,16 @@ void Retention::expire() {
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
   const std::int64_t now_s = std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;
-  for (const auto& [name, table] : context_.catalog->tables) {
+  for (const auto& [name, table] : context_.catalog->tables_and_stages()) {
     if (contains(*context_.catalog->held_tables, name)) continue;
-    const Rule rule = rule_of(*context_.catalog, name);
+    const Rule rule = rule_of(*context_.catalog, name, *table);
     std::int64_t before_s = 0;
     std::int64_t before_us = 0;
     if (rule.retention_s <= 0 || __builtin_sub_overflow(now_s, rule.retention_s, &before_s) ||
         __builtin_mul_overflow(before_s, kMicrosASecond, &before_us)) {
       continue;
     }
-    const Bytes command = encode(PartitionCommand(ExpireRows{table.id, before_us, rule.version}));
+    const Bytes command = encode(PartitionCommand(ExpireRows{table->id, before_us, rule.version}));
     for (const GroupId group : context_.replicas.groups()) {
       if (kind_of(group) != GroupKind::partition || !context_.replicas.leads(group)) continue;
       // The next round makes up for a failure.

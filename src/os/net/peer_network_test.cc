@@ -307,6 +307,30 @@ TEST_P(Peers, BuildsThatEncodeOneLevelDifferentlyRefuseEachOther) {
   }
 }
 
+TEST_P(Peers, AProgramWithAFolderThatIsTooOldForItTalksOnlyToItsLike) {
+  const auto build = [](std::uint32_t number, const Release& release, Level folder) {
+    auto peer = std::make_unique<Peer>(number, Limits(), 0, Credentials{kSecret}, 0, release);
+    peer->with([=](Network& network) { network.set_level(folder); });
+    return peer;
+  };
+  const Release older{"2.0.0", 1, 2};
+  const Release newer{"3.0.0", 2, 3};
+  const auto ours = build(1, newer, 1);
+  const auto running = build(2, older, 1);
+  EXPECT_FALSE(ours->identify(running->address()));
+  EXPECT_FALSE(build(3, newer, 0)->identify(running->address()));
+  running->know(*ours);
+  running->send(ours->id, "I work at level 1");
+  EXPECT_TRUE(running->is_reset());
+  EXPECT_THAT(ours->heard(), IsEmpty());
+  std::size_t sent = 0;
+  for (const auto& other : {build(5, newer, 1), build(6, newer, 0), build(7, older, 2)}) {
+    other->know(*ours);
+    other->send(ours->id, "we will work at level 2");
+    EXPECT_TRUE(ours->hears(++sent));
+  }
+}
+
 TEST_P(Peers, APeerIsDroppedWhenItJoinsAnotherCluster) {
   const auto a = start(1);
   const auto b = start(2);

@@ -1,0 +1,186 @@
+// A table is replaced again and again, while clients read it, insert into it and delete from it.
+
+#include <nlohmann/json.hpp>
+
+#include "partition/commands.h"
+#include "sim/nemesis.h"
+#include "sim/test_script.h"
+
+namespace th::sim {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::int64_t kRows = 24;       // Of each generation, with the ids below this.
+constexpr std::int64_t kErased = kRows;  // Each generation has this one too, and a client deletes it.
+
+// The command and the clients of the table "t", with their checks.
+class Replacer {
+ public:
+  explicit Replacer(Testbed& bed) : bed_(bed) {}
+
+  void create() {
+    const char* schema = R"({"columns": [{"name": "id", "type": "int64"}, {"name": "generation", "type": "int64"}],
+                             "partition_by": "id", "primary_key": ["id"]})";
+    ASSERT_THAT(insist({"PUT", "/v1/tables/t", {}, schema}), HasStatus(200));
+    ASSERT_THAT(insist(rows(0, kErased, 0)), HasStatus(200));
+  }
+
+  // Begins a stage and fills it. Returns its path, unless it was voided.
+  std::optional<std::string> fill_stage() {
+    const HttpResponse begun = insist({"POST", "/v1/tables/t/stages", {{"tallyhost-table-version", "1"}}});
+    if (begun.status != 200) return std::nullopt;
+    staged_at_ = bed_.world().elapsed();
+    const std::string id = Json::parse(begun.body)["stage"].dump();
+    HttpRequest filling = rows(0, kErased, live_ + 1);
+    filling.headers.emplace_back("tallyhost-table-id", id);
+    return insist(filling).status == 200 ? std::optional("/v1/tables/t/stages/" + id) : std::nullopt;
+  }
+
+  void replace() {
+    const std::optional<std::string> stage = fill_stage();
+    if (!stage) return;
+    const HttpResponse swapped = insist({"POST", *stage + "/swap"});
+    if (swapped.status == 409 && swapped.body.contains("stage_gone")) return;
+    ASSERT_THAT(swapped, HasStatus(200));
+    seen_ = std::max(seen_, ++live_);
+    live_since_ = staged_at_;
+  }
+
+  // What was sent after the live generation's stage had opened, and was acknowledged, has lasted.
+  void check_writes() {
+    const auto acknowledged = sent_at_;
+    const HttpResponse answer = insist(query("select id, generation from t group by id, generation"));
+    ASSERT_THAT(answer, HasStatus(200));
+    std::map<std::int64_t, std::int64_t> stored;
+    const Json body = Json::parse(answer.body);
+    for (const Json& row : body["rows"]) stored[row["id"]] = row["generation"];
+    EXPECT_EQ(stored.at(0), live_);
+    for (const auto& [id, sent] : acknowledged) {
+      if (sent >= live_since_) EXPECT_EQ(stored.contains(id), id != kErased) << id;
+    }
+  }
+
+  void read(NodeId via) {
+    const std::string sql = fmt::format("select generation, count(*) as n from t where id < {} group by 1", kRows);
+    bed_.send(via, query(sql), 5s, [this, least = seen_](const Reply& reply) {
+      if (is_retryable(reply)) return;
+      ASSERT_THAT(*reply, HasStatus(200));
+      const Json counts = Json::parse(reply->body)["rows"];
+      ASSERT_TRUE(counts.size() == 1 && counts[0]["n"] == kRows) << counts;
+      EXPECT_GE(counts[0]["generation"], least);
+      seen_ = std::max<std::int64_t>(seen_, counts[0]["generation"]);
+    });
+  }
+
+  void insert(NodeId via) {
+    const std::int64_t id = ++last_id_;
+    write(via, id, rows(id, id, -1));
+  }
+  void erase(NodeId via) { write(via, kErased, {"DELETE", fmt::format("/v1/tables/t/rows?key={}", kErased)}); }
+
+  std::int64_t live() const { return live_; }
+  std::int64_t seen() const { return seen_; }
+
+ private:
+  static HttpRequest json(std::string target, const Json& body) {
+    return {"POST", std::move(target), {{"content-type", "application/json"}}, body.dump()};
+  }
+  static HttpRequest query(const std::string& sql) { return json("/v1/query", {{"sql", sql}}); }
+  static HttpRequest rows(std::int64_t first, std::int64_t last, std::int64_t generation) {
+    Json all = Json::array();
+    for (std::int64_t id = first; id <= last; ++id) all.push_back({{"id", id}, {"generation", generation}});
+    return json("/v1/tables/t/rows", all);
+  }
+
+  void write(NodeId via, std::int64_t id, HttpRequest request) {
+    bed_.send(via, std::move(request), 10s, [this, id, sent = bed_.world().elapsed()](const Reply& reply) {
+      if (is_retryable(reply)) return;
+      if (reply->status == 200) return void(sent_at_[id] = std::max(sent_at_[id], sent));
+      EXPECT_THAT(reply->body, testing::HasSubstr("being_replaced"));
+    });
+  }
+
+  // Sends it under one key until it gets a final answer.
+  HttpResponse insist(HttpRequest request) {
+    request.headers.emplace_back("idempotency-key", std::to_string(++last_key_));
+    for (int tries = 0; tries < 1000; ++tries) {
+      const Reply reply = bed_.fetch(bed_.random().pick(bed_.nodes()), request, 5s);
+      if (!is_retryable(reply)) return *reply;
+      bed_.world().run_for(100ms);
+    }
+    ADD_FAILURE() << "no final answer to " << request.target;
+    return {.status = 0};
+  }
+
+  Testbed& bed_;
+  std::int64_t live_ = 0;
+  std::int64_t seen_ = 0;  // The latest generation that any answer has shown.
+  Duration staged_at_{};
+  Duration live_since_{};
+  std::int64_t last_id_ = kErased;
+  std::uint64_t last_key_ = 0;
+  std::map<std::int64_t, Duration> sent_at_;  // Of the writes that were acknowledged.
+};
+
+class SwapsUnderFaults : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void every(Duration gap, void (Replacer::*action)(NodeId)) {
+    bed.world().after(bed.random().between(0us, 2 * gap), [=, this] {
+      (replacer.*action)(bed.random().pick(bed.nodes()));
+      every(gap, action);
+    });
+  }
+
+  Stage stage{GetParam(), Shape{.nodes = 6, .gateways = 1}};
+  Testbed& bed = stage.bed;
+  Replacer replacer{bed};
+};
+
+TEST_P(SwapsUnderFaults, LoseNoWriteReviveNoRowAndShowOneGeneration) {
+  ASSERT_TRUE(stage.set_up());
+  replacer.create();
+  Nemesis nemesis(bed, stage.counts);
+  every(30ms, &Replacer::read);
+  every(30ms, &Replacer::insert);
+  every(700ms, &Replacer::erase);
+  nemesis.start();
+  bed.world().after(15s, [&] { nemesis.stop(); });
+  for (const Duration end = bed.world().elapsed() + 16s; bed.world().elapsed() < end || replacer.live() < 3;) {
+    replacer.replace();
+    bed.world().run_for(bed.random().between(0ms, 200ms));
+    replacer.check_writes();
+    ASSERT_FALSE(HasFailure());
+  }
+  EXPECT_EQ(bed.verdict().violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SwapsUnderFaults, testing::Range<std::uint64_t>(1, 25));
+
+class Swapping : public Script {};
+
+// The drop reaches no partition for a while, and one gateway has yet to hear of the swap.
+TEST_P(Swapping, NoCallSeesTheOldRowsAfterOneSawTheNew) {
+  Replacer replacer(bed);
+  replacer.create();
+  const std::string path = replacer.fill_stage().value();
+  const NodeId keeper = bed.leader(kCatalogGroup);
+  const TableId old = bed.node(keeper)->cluster().catalog()->tables.at("t").id;
+  const NodeId deaf = keeper == NodeId(2) ? NodeId(3) : NodeId(2);
+  drop("sweeps", [=](const fake::Packet& it) { return it.to == deaf && is<cluster::Sweep>(it); });
+  drop("drops", [command = encode(PartitionCommand(DropTable{old}))](const fake::Packet& it) {
+    return is<cluster::Propose>(it) && it.bytes.contains(command);
+  });
+  bed.send(kGateway, {"POST", path + "/swap"}, 10s, [](const Reply& /*reply*/) {});
+  for (int turn = 0; turn < 60; ++turn) {
+    if (turn == 30) lift("drops");
+    replacer.read(turn % 2 == 0 ? kGateway : deaf);
+    world.run_for(turn < 30 ? 50ms : 200ms);
+  }
+  EXPECT_EQ(replacer.seen(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Swapping, kScriptSeeds);
+
+}  // namespace
+}  // namespace th::sim
