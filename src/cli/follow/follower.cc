@@ -166,8 +166,7 @@ Result<> Follower::end() {
   if (record_) {
     if (record_->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
-    TH_TRY(table_.fence_feed(client_, *record_));
-    TH_TRY(table_.change_sources(client_, std::vector<SourceChange>{{.expected = record_}}));
+    TH_TRY(table_.forget(client_, *record_));
   }
   TH_TRY(set_mirror(false));
   fmt::print("Table {} no longer follows {}. Its rows stay.\n", table_.name(), printable(name_));

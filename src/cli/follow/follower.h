@@ -17,8 +17,6 @@ void pause_for(Duration time);
 // While nothing changes, the record is told so this often. That is the lag of an idle source.
 inline constexpr Duration kReportInterval = 1s;
 
-inline std::string forgotten_mark(std::string_view source) { return fmt::format("forgotten:{}", source); }
-
 struct BadRecord {
   std::string position;  // As the source's own tools spell it.
   Error cause;

@@ -76,7 +76,7 @@ Result<> find_start(Follower& follower, Topic& topic) {
   if (state.changes > 0) TH_TRY(history.find_missing_witnesses(start.positions, look.firsts));
   const bool is_own = state.positions.empty() ? !TH_TRY(follower.table().has_rows(follower.client()))  //
                                               : *note.has_only_this_topic;
-  note.has_only_this_topic.set(level, is_own && order == Order::offsets);
+  note.has_only_this_topic.set(level, is_own && order == Order::offsets && follower.has_mirror());
   note.cluster = look.cluster;
   note.history.set(level, history.state(start.positions));
   state.positions = start.positions;
@@ -96,11 +96,11 @@ class TopicFollower {
     TH_TRY(check_role(follower_));
     if (follower_.owes_copy()) TH_TRY(copy());
     if (is_stopping()) return {};
-    // The note says that no other writer has rows here, so that must hold before it is saved and until it is changed.
+    // No other writer may add a row while the note says that the table has only this topic's.
     const bool is_mirror = order_of(follower_.table().schema()) == Order::offsets;
-    if (is_mirror) TH_TRY(follower_.set_mirror(true));
+    if (is_mirror && follower_.state().positions.empty()) TH_TRY(follower_.set_mirror(true));
     TH_TRY(find_start(follower_, topic_));
-    if (!is_mirror) TH_TRY(follower_.set_mirror(false));
+    TH_TRY(follower_.set_mirror(is_mirror));
     fmt::print(stderr, "Following {}.\n", follower_.name());
     while (std::optional<FeedState> emptied = TH_TRY(read(follower_, TopicSession::Until::stopped)))
       TH_TRY(follower_.swap(TH_TRY(begin_empty(*std::move(emptied)))));

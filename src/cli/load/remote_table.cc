@@ -41,7 +41,6 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   table.schema_ = TH_TRY(parse_schema(response.body));
   TH_TRY(read_header(response, "tallyhost-table-id", table.id_.value));
   TH_TRY(read_header(response, "tallyhost-level", table.level_));
-  TH_TRY(read_header(response, "tallyhost-rescues", table.rescues_));
   TH_TRY(read_header(response, kLossesHeader, table.losses_));
   TableId stage;
   TH_TRY(read_header(response, "tallyhost-stage", stage.value));
@@ -147,24 +146,9 @@ Result<ChangesOutcome> RemoteTable::apply(Client& client, const FeedRequest& req
   return ask<ChangesOutcome>(client, "changes", encode(request), /*patience=*/35s);
 }
 
-// A state without saves changes nothing in the record.
 TakeFeed RemoteTable::next_take(const std::string& source, SourceTicket last) const {
   const std::int64_t now_us = absl::ToUnixMicros(absl::Now());
-  const bool leaps = rescues_ != 0 && level_ > kFirstLevel;
-  return {source, {last.id, std::max<std::uint64_t>(last.generation + 1, leaps ? now_us : 0)}, now_us};
-}
-
-std::uint64_t RemoteTable::next_era(const FeedState& state) const {
-  return std::max<std::uint64_t>(state.era + 1, rescues_ != 0 ? absl::ToUnixMicros(absl::Now()) : 0);
-}
-
-Result<> RemoteTable::end_copy(Client& client, std::string_view source, SourceTicket ticket, std::uint64_t era) const {
-  if (level_ == kFirstLevel) return {};
-  FeedRequest request{{hash_of_source_name(source), ticket, {.era = era}},
-                      static_cast<std::uint32_t>(schema_.columns.size())};
-  request.copy_step.set(level_, CopyStep::end);
-  std::ignore = TH_TRY(apply(client, request));
-  return {};
+  return {source, {last.id, std::max<std::uint64_t>(last.generation + 1, losses_ != 0 ? now_us : 0)}, now_us};
 }
 
 Result<> RemoteTable::fence_feed(Client& client, SourceRecord& source) const {
@@ -173,8 +157,11 @@ Result<> RemoteTable::fence_feed(Client& client, SourceRecord& source) const {
   source = taken.front();
   const FeedState state = source.feed.value_or(FeedState());
   if (state.positions.empty()) return {};  // They are saved before any batch is stored.
-  const FeedRequest request{{hash_of_source_name(source.name), source.ticket, {.era = state.era}},
-                            static_cast<std::uint32_t>(schema_.columns.size())};
+  // Release 0.8.0 began an era with each copy, and a rescue may have left some partitions in a later one.
+  const std::uint64_t era = state.era > 0 && losses_ != 0 ? absl::ToUnixMicros(absl::Now()) : state.era;
+  FeedRequest request{{hash_of_source_name(source.name), source.ticket, {.era = era}},
+                      static_cast<std::uint32_t>(schema_.columns.size())};
+  request.copy_step.set(level_, CopyStep::end);
   const Result<ChangesOutcome> fenced = apply(client, request);
   // After a rescue, a partition may be ahead of the record. It then refuses the record's followers already.
   return fenced || fenced.error().reason == kSourceFenced ? Result<>() : std::unexpected(fenced.error());
@@ -247,8 +234,6 @@ Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const
 Result<> RemoteTable::forget(Client& client, SourceRecord source) {
   if (source.feed) {
     TH_TRY(fence_feed(client, source));
-    const FeedState state = source.feed.value_or(FeedState());
-    if (state.era > 0) TH_TRY(end_copy(client, source.name, source.ticket, next_era(state)));
     if (mirror_ == source.name) TH_TRY(end_mirror(client, source.name));
   }
   return change_sources(client, std::array{SourceChange{.expected = source}});

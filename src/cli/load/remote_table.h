@@ -46,13 +46,9 @@ class RemoteTable {
   std::uint64_t losses() const { return losses_; }
   // Whether a rescue may have parted its rows from its sources' records.
   bool is_closed() const { return is_closed_; }
-  // See mark_of_rescues().
-  std::uint32_t rescues() const { return rescues_; }
-  // A rescue may have put a feed's record behind other partitions. After one, these two go on from the time of day.
+  // A rescue may have put a feed's record behind other partitions. After one, its generation goes on from the time of
+  // day.
   TakeFeed next_take(const std::string& source, SourceTicket last) const;
-  std::uint64_t next_era(const FeedState& state) const;
-  // It may also have undone the end of a copy in some partition.
-  bool may_be_copying(const FeedState& state) const { return state.era > 0 && (state.copying || rescues_ != 0); }
 
   // A POST to a path below the table's.
   HttpRequest post(std::string_view path, const char* content_type, Bytes body) const;
@@ -68,10 +64,8 @@ class RemoteTable {
   Result<std::uint64_t> draw_turn(Client& client, bool raises) const;
 
   Result<ChangesOutcome> apply(Client& client, const FeedRequest& request) const;
-  // Lets calls read the table again, if this feed has emptied it for a copy. The ticket is its latest.
-  Result<> end_copy(Client& client, std::string_view source, SourceTicket ticket, std::uint64_t era) const;
   // For a feed that is about to be forgotten. Once this has passed, no partition takes a batch that is still under way.
-  // The record gets the next ticket.
+  // None refuses reads for its half of a transaction or a copy either. The record gets the next ticket.
   Result<> fence_feed(Client& client, SourceRecord& source) const;
   Result<SourceRecords> use(Client& client, const SourceRequest& request) const;
   Result<SourceRecords> find_sources(Client& client, std::span<const std::string> names,
@@ -105,7 +99,6 @@ class RemoteTable {
   TableId id_;
   Level level_ = kFirstLevel;
   std::optional<std::string> version_;
-  std::uint32_t rescues_ = 0;
   std::uint64_t losses_ = 0;
   bool is_closed_ = false;
   std::string mirror_;
