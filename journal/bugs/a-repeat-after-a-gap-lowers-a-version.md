@@ -1,6 +1,6 @@
 # A repeated message after a gap lowers a row's version
 
-**Status:** Fixed in part: for the gaps of transactions, and not for those of a true compaction.
+**Status:** Fixed. A table has [one order](../one-order-for-a-topic.md): versions decide, also after a gap. `test_a_repeat_after_a_compaction_of_unread_messages_is_stale` passes. The rest of this page is as of 305858cc.
 
 **Found by:** the reviewer of the Kafka fixes, at 119b36a8.
 

@@ -1,6 +1,6 @@
 # A topic that lags behind the table erases rows that were made again
 
-**Status:** Open.
+**Status:** Fixed. A table has [one order](../one-order-for-a-topic.md): offsets decide in a mirror, and beside versions a tombstone of a stored row stops the follower. `test_a_mirror_that_lags_keeps_rows_that_were_made_again` and `test_an_unread_repeat_of_the_stored_version_revives_no_row` pass. The rest of this page is as of 305858cc.
 
 **Found by:** reading the fix of [a topic that is read anew](topic-read-anew-loses-reborn-rows.md).
 

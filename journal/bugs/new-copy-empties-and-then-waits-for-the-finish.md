@@ -1,6 +1,6 @@
 # `--copy-again` empties the table and then asks for `upgrade finish`
 
-**Status:** Open
+**Status:** Fixed. A copy fills a stage and empties nothing, and no follower works before the finish. `test_a_new_copy_that_waits_for_the_finish_leaves_the_rows` passes. The rest of this page is as of 305858cc.
 
 **Found by:** the tester of the connections' fixes.
 

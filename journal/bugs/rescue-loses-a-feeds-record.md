@@ -1,6 +1,6 @@
 # A follower whose record a rescue had lost kept deleted rows
 
-**Status:** Fixed in part.
+**Status:** Fixed. A rescue closes each table to its sources, whatever records and rows are left. `test_a_rescue_that_loses_a_topics_record_and_all_rows_stops_it` passes. The rest of this page is as of 305858cc.
 
 **Found by:** the connectors' tester.
 

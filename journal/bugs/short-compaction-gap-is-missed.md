@@ -1,6 +1,6 @@
 # A compaction within 5 s behind a live follower is taken for a transaction
 
-**Status:** Open
+**Status:** Fixed. [Only whole rows are stored](../one-order-for-a-topic.md), so the placeholder stops the follower, and no gap is exempt. `test_a_compaction_just_behind_a_live_follower_stops_it` passes. The rest of this page is as of 305858cc.
 
 **Found by:** the author of the fixes for compaction.
 

@@ -1,6 +1,6 @@
 # A stale message brought back a row that a tombstone had deleted
 
-**Status:** Fixed in part.
+**Status:** Fixed. A table has [one order](../one-order-for-a-topic.md), so beside versions a tombstone of a stored row stops the follower. `test_an_unread_repeat_of_the_stored_version_revives_no_row` passes. The rest of this page is as of 305858cc.
 
 **Found by:** a tester of the followers' fixes.
 

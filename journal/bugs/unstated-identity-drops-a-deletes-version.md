@@ -1,6 +1,6 @@
 # Under an unstated identity, a repeated delete of Debezium erases a newer row
 
-**Status:** Open
+**Status:** Fixed. A table has [one order](../one-order-for-a-topic.md), so a delete without a trusted version stops the follower. `test_a_repeated_delete_spares_a_newer_row_under_an_unstated_identity` passes. The rest of this page is as of 305858cc.
 
 **Found by:** the author of another fix, who ran an earlier tester's script again.
 

@@ -58,14 +58,14 @@ class Log:
     aborted: list[range] = field(default_factory=list)
     is_silent: bool = False  # Fetches get neither a message nor an error.
 
-    def add(self, value: Any, key: Any = None, flags: int = 0, ahead_ms: int = 0) -> None:
+    def add(self, value: Any, key: Any = None, flags: int = 0, time_ms: int = 0) -> None:
         """What is not bytes or None goes as JSON."""
         value, key = (
             part if part is None or isinstance(part, bytes) else json.dumps(part).encode() for part in (value, key)
         )
         if flags and self.open_since is None:
             self.open_since = self.end
-        now_ms, producer = time.time_ns() // 10**6 + ahead_ms, 1 if flags else -1
+        now_ms, producer = time_ms or time.time_ns() // 10**6, 1 if flags else -1
         checked = struct.pack(">hiqqqhii", flags, 0, now_ms, now_ms, producer, 0, 0, 1)
         checked += sized(bytes(3) + sized(key) + sized(value) + bytes(1))
         head = struct.pack(">qiibI", self.end, len(checked) + 9, 0, 2, crc32c(checked))

@@ -188,12 +188,6 @@ class Kafka:
         copy_and_block = 6
         assert self._library.rd_kafka_produce(self._topics[topic], partition, copy_and_block, *sized, None) == 0
 
-    def home_of(self, key: Any, partitions: int) -> int:
-        """Where the client for Java puts a message with this key."""
-        text = json.dumps(key).encode()
-        partitioner = self._library.rd_kafka_msg_partitioner_murmur2
-        return int(partitioner(None, text, ctypes.c_size_t(len(text)), partitions, None, None))
-
     def send_after_gap(self, topic: str, value: Any) -> None:
         """Adds to partition 0 what compaction leaves of a batch of three: its last message. The mock never compacts."""
         self.flush()

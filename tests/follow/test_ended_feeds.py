@@ -28,8 +28,10 @@ def test_partitions_refuse_a_batch_that_had_passed_its_record(cluster: Cluster, 
     cluster.cli(*(("follow", table, topic, "--end") if ends else ("source", "forget", table, f"kafka:{table}")))
     # Under new keys, the requests make the record as it was. So only the partitions can refuse the batch, as when a
     # node is paused between the two.
+    described = cluster.retrying("GET", f"/v1/tables/{table}").headers
+    headers = {name: described[name] for name in ("tallyhost-table-id", "tallyhost-losses")}
     answers = (
-        cluster.retrying("POST", path, body, headers={"Idempotency-Key": f"{table}-{number}"})
+        cluster.retrying("POST", path, body, headers={**headers, "Idempotency-Key": f"{table}-{number}"})
         for number, (path, body) in enumerate(requests)
     )
     assert any(b"source_fenced" in answer.body for answer in answers)

@@ -2,12 +2,11 @@
 
 from pathlib import Path
 
-import pytest
 from broker import Broker
 from conftest import StartCluster
 from feeds import MOVING, as_object, stored
 from harness import eventually
-from servers import following
+from servers import catches_up, following
 from small_tables import create
 from test_kafka_history import broker
 
@@ -16,7 +15,7 @@ __all__ = ["broker"]
 
 def test_a_rescue_stops_a_follower_until_it_reads_anew(start_cluster: StartCluster, broker: Broker) -> None:
     cluster = start_cluster(nodes=5, partitions=10)
-    tables = [create(cluster, MOVING) for _ in range(4)]
+    tables = [create(cluster, schema) for schema in [MOVING, {**MOVING, "version_by": "step"}] * 2]
     url = broker.create("sales")
     rows = [(number, number, 1) for number in range(100)]
 
@@ -27,8 +26,8 @@ def test_a_rescue_stops_a_follower_until_it_reads_anew(start_cluster: StartClust
         for table in tables:
             follow(table, count)
 
-    def follow(table: str, count: int) -> None:
-        with following(cluster, table, url) as follower:
+    def follow(table: str, count: int, *flags: str) -> None:
+        with following(cluster, table, url, *flags) as follower:
             follower.await_following()
             follower.until(lambda: stored(cluster, table) == rows[:count])
             follower.stop()
@@ -51,8 +50,12 @@ def test_a_rescue_stops_a_follower_until_it_reads_anew(start_cluster: StartClust
             assert "declared lost" in follower.failure()
     with following(cluster, tables[0], url, "--skip-lost") as follower:
         follower.await_following()
-    for table in tables:
+    for mirror in tables[::2]:
+        follow(mirror, len(rows), "--copy-again")
+    for table in tables[1::2]:
         cluster.cli("follow", table, url, "--end")
+        assert "declared lost" in cluster.cli("follow", table, url, check=False).stderr
+        follow(table, len(rows), "--skip-lost")
     catch_up(len(rows))
 
 
@@ -60,10 +63,9 @@ def test_a_feed_outlasts_the_restore_of_a_rescued_cluster(
     start_cluster: StartCluster, broker: Broker, tmp_path: Path
 ) -> None:
     cluster = start_cluster(nodes=3, partitions=1)
-    table, url = create(cluster, MOVING), broker.create("restored")
-    older = create(cluster, MOVING)
+    older, url = create(cluster, MOVING), broker.create("restored")
 
-    def follow(number: int, table: str = table) -> None:
+    def follow(number: int, table: str) -> None:
         broker.topics["restored"][0].add(as_object((number, number, 1)))
         with following(cluster, table, url) as follower:
             follower.until(lambda: len(stored(cluster, table)) == number)
@@ -72,43 +74,55 @@ def test_a_feed_outlasts_the_restore_of_a_rescued_cluster(
     follow(1, older)
     cluster.kill(2, 3)
     eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
-    follow(1)
+    table = create(cluster, MOVING)
+    follow(1, table)
     for number in (2, 3):
         cluster.cli("backup", backup := tmp_path / f"backup{number}")
         cluster = start_cluster(nodes=1, partitions=number - 1)
         cluster.cli("restore", backup)
-        follow(number)
+        follow(number, table)
         with following(cluster, older, url) as follower:
             assert "declared lost" in follower.failure()
 
 
-@pytest.mark.parametrize(
-    ("name", "resends"), [("log.csv", True), ("log.csv", False), ("log.csv.1", True), ("log.csv.1", False)]
-)
-def test_a_rescue_stops_the_follower_of_a_folder_with_keys(
-    start_cluster: StartCluster, tmp_path: Path, name: str, resends: bool
-) -> None:
+def test_a_rescue_that_loses_a_topics_record_and_all_rows_stops_it(start_cluster: StartCluster, broker: Broker) -> None:
     cluster = start_cluster(nodes=3, partitions=1)
-    table, folder = create(cluster, MOVING), tmp_path / "folder"
-    folder.mkdir()
-    (folder / "log.csv").write_text("id,account,step\n")
+    table = create(cluster, MOVING)
+    url = broker.create(table)
+    (log,) = broker.topics[table]
+    cluster.cli("table", "purge", table)  # It waits for every replica.
+    cluster.kill(3)
+    for number in (1, 2):
+        log.add(as_object((number, 7, 1)))
+    with following(cluster, table, url) as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 2)
+    log.first = 1
+    cluster.kill(1, 2)
+    cluster.start(3)
+    for node in (1, 2):
+        cluster.wipe(node)
+        cluster.start(node)
+    eventually(lambda: cluster.cli("declare-lost", 1, 2, "--yes", "--keep-tokens", check=False).returncode == 0)
+    for _ in range(2):
+        with following(cluster, table, url) as follower:
+            assert "declared lost" in follower.failure()
+    for flags in (["--skip-lost"], []):
+        with following(cluster, table, url, *flags) as follower:
+            assert catches_up(cluster, table, follower), follower.said()
+    assert stored(cluster, table) == [(2, 7, 1)]
 
-    def follow(file: str, number: int, first: int, *flags: str) -> None:
-        with (folder / file).open("a") as log:
-            log.write(f"{number},1,1\n")
-        with following(cluster, table, folder, *flags) as follower:
-            follower.until(lambda: stored(cluster, table) == [(n, 1, 1) for n in range(first, number + 1)])
-            follower.stop()
 
-    follow("log.csv", 1, 1)
-    cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=1").ok()  # As if the rescue had lost it.
+def test_the_word_for_one_topic_opens_the_table_to_no_other(start_cluster: StartCluster, broker: Broker) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table = create(cluster, {**MOVING, "version_by": "step"})
+    first, second, new = map(broker.create, ["first", "second", "new"])
+    for url in (first, second):
+        with following(cluster, table, url) as follower:
+            follower.await_following()
+    cluster.cli("table", "purge", table)  # It waits for every replica.
     cluster.kill(2, 3)
     eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
-    (folder / "log.csv").rename(folder / name)
-    for _ in range(2):
-        with following(cluster, table, folder) as follower:
-            assert "declared lost" in follower.failure()
-    if resends:
-        cluster.cli("load", table, folder / name, "--resend", "--on-conflict=replace")
-    follow(name, 2, first := 1 if resends else 2, *([] if resends else ["--some-gone"]))
-    follow(name, 3, first)
+    with following(cluster, table, first, "--skip-lost") as follower:
+        follower.await_following()
+    for url in (second, new):
+        assert "declared lost" in cluster.cli("follow", table, url, check=False).stderr

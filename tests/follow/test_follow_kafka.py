@@ -2,7 +2,6 @@
 
 import contextlib
 from collections.abc import Iterator
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +10,7 @@ from conftest import StartCluster
 from exports import table_rows
 from feeds import MOVING, as_object, stored
 from harness import Cluster
-from servers import Kafka, catches_up, following, rejects_in, report_of
+from servers import Kafka, following, rejects_in, report_of
 from small_tables import create
 
 FULL = "--replica-identity=full"
@@ -52,10 +51,8 @@ def test_envelopes_that_repeat_and_overtake(cluster: Cluster, server: Kafka) -> 
         envelope = {"before": old, "after": new, "source": {"lsn": 1}, "op": operation, "ts_ms": 5}
         server.send(table, 0, {"schema": {"fields": []}, "payload": envelope} if operation == "u" else envelope, key)
 
-    send("c", None, (9, 9, 1, "truncated"))
-    send("t", None, None)
     send("r", None, (1, 1, 1, "long"))
-    send("u", None, (1, 1, 3, UNCHANGED))
+    send("u", (1, 1, 2, "long"), (1, 1, 3, UNCHANGED))
     send("u", None, (1, 1, 2, "late"))
     send("c", None, (2, 1, 1, "moves"))
     send("u", (2, 1, 1, "moves"), (2, 2, 2, UNCHANGED))
@@ -108,7 +105,10 @@ def test_a_running_follower_takes_up_a_new_version_column(cluster: Cluster, serv
         for event in [("d", 1, 1), ("c", 1, 5), ("d", 1, 1), ("c", 2, 1)]:
             send(*event)
         follower.until(lambda: (2, 7, 1) in stored(cluster, table))
-    assert stored(cluster, table) == [(1, 7, 5), (2, 7, 1)]
+        cluster.insert(table, [as_object((3, 7, 1))])  # It is no mirror any more.
+        cluster.create_table(table, MOVING)
+        assert "--keep-rows" in follower.failure()
+    assert stored(cluster, table) == [(1, 7, 5), (2, 7, 1), (3, 7, 1)]
 
 
 def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
@@ -122,8 +122,6 @@ def test_a_bad_record_stops_it_or_is_set_aside(cluster: Cluster, server: Kafka, 
         "more than one": b"{} {}",
         "no JSON object": b"",
         "column account": None,
-        "REPLICA IDENTITY FULL": {"op": "u", "before": None, "after": row},
-        "other partitions": {"op": "t", "source": {}},
     }
     for value in [as_object((1, 1, 1)), *bad.values(), as_object((2, 1, 1))]:
         server.send(table, 1, value, key={"id": 5})
@@ -168,32 +166,6 @@ def test_the_lag_grows_while_the_brokers_are_away(cluster: Cluster, server: Kafk
         follower.until(lambda: sum(cluster.metric("source_lag_seconds", node) for node in cluster.ids) > 0)
 
 
-@pytest.mark.parametrize("compacted", [False, True])
-def test_any_resent_end_of_a_log_whose_deletes_lack_versions(cluster: Cluster, server: Kafka, compacted: bool) -> None:
-    table = create(cluster, {**MOVING, "version_by": "step"})
-    url = server.create(table, 1)
-    for number in range(6):
-        first, second = ({"op": "c", "after": as_object((number, 7, step))} for step in (1, 2))
-        delete = [] if compacted else [{"op": "d", "before": as_object((number, 7, 0))}]
-        log = [first, *delete, None, second]
-        for value in log + log[number:]:
-            server.send(table, 0, value, key={"id": number, "account": 7})
-    server.send(table, 0, {"op": "c", "after": as_object((6, 7, 2))})
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: (6, 7, 2) in stored(cluster, table))
-    assert stored(cluster, table) == [(number, 7, 2) for number in range(7)]
-
-
-def test_a_tombstone_among_plain_rows_keeps_the_stored_version(cluster: Cluster, server: Kafka) -> None:
-    table = create(cluster, {**MOVING, "version_by": "step"})
-    url = server.create(table, 1)
-    for row in [(1, 7, 2), None, (1, 7, 2), (2, 7, 1)]:
-        server.send(table, 0, as_object(row), key={"id": 1, "account": 7})
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: (2, 7, 1) in stored(cluster, table))
-    assert stored(cluster, table) == [(2, 7, 1)]
-
-
 def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
     cluster: Cluster, server: Kafka, tmp_path: Path
 ) -> None:
@@ -215,42 +187,13 @@ def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
     assert "column account" in reject["cause"]
 
 
-def test_a_stop_stores_no_part_of_a_batch_that_a_crash_left_open(start_cluster: StartCluster, server: Kafka) -> None:
+@pytest.mark.parametrize("lanes", [1, 2])
+def test_a_crash_within_a_batch_leaves_no_moved_row_twice(
+    start_cluster: StartCluster, server: Kafka, lanes: int
+) -> None:
     cluster = start_cluster(nodes=4, replicas=1)
     table = create(cluster, MOVING)
-    url = server.create(table, 1)
-
-    def read(account: int) -> Any:
-        return cluster.retrying("GET", f"/v1/tables/{table}/rows?key={account}").ok()
-
-    with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
-        follower.until(lambda: any(cluster.metric("source_lag_seconds", n) for n in cluster.ids))
-        needed = {1, cluster.status()["catalog"]["leader"]}
-        away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
-        nodes = {account: read(account)["node"] for account in range(60)}
-        stuck = next(account for account in nodes if nodes[account] == away)
-        free, goal = [account for account in nodes if nodes[account] != away][:2]
-        server.send(table, 0, as_object((1, free, 1)))
-        follower.until(lambda: read(free)["rows"])
-        cluster.pause(away)
-        for value in [as_object((4, goal, 1)), as_object((2, free, 1)), b"bad"]:
-            server.send(table, 0, value)
-        for number, account in [(1, free), (2, free), (3, stuck)]:
-            before, after = as_object((number, account, 1)), as_object((number, goal, 2))
-            server.send(table, 0, {"op": "u", "before": before, "after": after})
-        follower.until(lambda: read(free)["rows"] == [])
-    with following(cluster, table, url, FULL) as follower:
-        assert "offset 3 of partition 0" in follower.failure()
-    assert read(free)["rows"] == []  # For all that the follower knows, row 2 is at its goal.
-    cluster.resume(away)
-    with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
-        follower.until(lambda: stored(cluster, table) == [(1, goal, 2), (2, goal, 2), (3, goal, 2), (4, goal, 1)])
-
-
-def test_a_crash_on_several_partitions_stores_no_moved_row_twice(start_cluster: StartCluster, server: Kafka) -> None:
-    cluster = start_cluster(nodes=4, replicas=1)
-    table = create(cluster, MOVING)
-    url = server.create(table, 2)
+    url = server.create(table, lanes)
 
     def read(account: int) -> Any:
         return cluster.retrying("GET", f"/v1/tables/{table}/rows?key={account}").ok()
@@ -266,123 +209,26 @@ def test_a_crash_on_several_partitions_stores_no_moved_row_twice(start_cluster: 
         follower.until(lambda: read(free)["rows"])
         cluster.pause(away)
         for value in [as_object((2, free, 1)), b"bad"]:
-            server.send(table, 1, value)
+            server.send(table, lanes - 1, value)
         for number, account in [(1, free), (2, free), (3, stuck)]:
             before, after = as_object((number, account, 1)), as_object((number, goal, 2))
-            server.send(table, 1, {"op": "u", "before": before, "after": after})
+            server.send(table, lanes - 1, {"op": "u", "before": before, "after": after})
         follower.until(lambda: read(free)["rows"] == [])
     server.send(table, 0, as_object((4, goal, 1)))
     server.flush()
-    with following(cluster, table, url, FULL) as follower:
-        assert "offset 1 of partition 1" in follower.failure()
-    assert read(free)["rows"] == []  # For all that the follower knows, row 2 is at its goal.
     cluster.resume(away)
     with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
         follower.until(lambda: stored(cluster, table) == [(1, goal, 2), (2, goal, 2), (3, goal, 2), (4, goal, 1)])
 
 
-def test_deletes_need_no_version_where_keys_place_the_messages(cluster: Cluster, server: Kafka) -> None:
-    table = create(cluster, {**MOVING, "version_by": "step"})
-    url = server.create(table, 5)
-    for number in range(120):
-        key = {"id": number, "account": 7}
-        for value in [as_object((number, 7, 1)), None, as_object((number, 7, 2))][: 1 + number % 3]:
-            server.send(table, server.home_of(key, 5), value, key)
-    expected = [(number, 7, 1 + number % 3 // 2) for number in range(120) if number % 3 != 1]
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: stored(cluster, table) == expected)
-
-
-@pytest.mark.parametrize("delete_is_first", [False, True])
-@pytest.mark.parametrize("stray_key", [{"id": 1, "account": 7}, {"account": 7, "id": 1}, {"id": 1, "step": 2}, None])
-def test_a_delete_without_a_version_and_an_order_stops_it(
-    cluster: Cluster, server: Kafka, stray_key: Any, delete_is_first: bool
-) -> None:
-    table = create(cluster, {**MOVING, "version_by": "step"})
-    key = {"id": 1, "account": 7}
-    url = server.create(table, 64)
-    home = server.home_of(key, 64)
-    stray = (home + 1) % 64 if list(stray_key or key) == list(key) else server.home_of(stray_key, 64)
-    assert stray != home
-    messages = [(home, None, key), (stray, as_object((1, 7, 2)), stray_key)]
-    server.send(table, home, as_object((1, 7, 1)), key)
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: stored(cluster, table))
-        follower.stop()
-    # The second comes when the first has been read, but a bad record keeps the follower from knowing that.
-    first, second = messages if delete_is_first else messages[::-1]
-    server.send(table, *first)
-    server.send(table, first[0], b"bad")
-    server.flush()
-    with following(cluster, table, url) as follower:
-        follower.failure()
-    server.send(table, *second)
-    server.flush()
-    rejects = cluster.dir / f"{table}.rejects"
-    with following(cluster, table, url, "--rejects", rejects) as follower:
-        follower.until(lambda: report_of(cluster, table).get("rejected") == 2)
-    (unordered,) = [reject for reject in rejects_in(rejects) if "no order" in reject["cause"]]
-    assert unordered["position"].endswith(f"of partition {second[0]}")
-    assert "REPLICA IDENTITY FULL" in unordered["cause"]
-
-
-def test_a_delete_needs_no_version_once_strays_have_been_read(cluster: Cluster, server: Kafka) -> None:
-    table = create(cluster, {**MOVING, "version_by": "step"})
-    key = {"id": 1, "account": 7}
-    url = server.create(table, 4)
-
-    def current_to() -> datetime:
-        (source,) = cluster.retrying("GET", f"/v1/tables/{table}/sources").ok()["sources"]
-        return datetime.fromisoformat(source["followed"]["current_to"])
-
-    def catch_up(rows: list[tuple[int, int, int]]) -> None:
-        follower.until(lambda: stored(cluster, table) == rows)
-        read = datetime.now(UTC)
-        follower.until(lambda: current_to() > read)
-
-    with following(cluster, table, url) as follower:
-        server.send(table, (server.home_of(key, 4) + 1) % 4, as_object((1, 7, 1)))
-        server.send(table, (server.home_of(key, 4) + 1) % 4, as_object((2, 7, 1)))
-        server.flush()
-        follower.until(lambda: len(stored(cluster, table)) == 2)
-        server.send(table, server.home_of(key, 4), as_object((1, 7, 2)), key)
-        catch_up([(1, 7, 2), (2, 7, 1)])
-        server.send(table, server.home_of(key, 4), None, key)
-        follower.until(lambda: stored(cluster, table) == [(2, 7, 1)])
-
-
-def test_a_gap_stops_it_if_compaction_may_have_dropped_a_delete(
-    cluster: Cluster, server: Kafka, tmp_path: Path
-) -> None:
+def test_a_gap_waits_for_the_settings_of_its_topic(cluster: Cluster, server: Kafka, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
-    arguments = [server.create(table, 1), f"--kafka-config={tmp_path}/settings"]
-
-    def keep_deletes(milliseconds: object) -> None:
-        (tmp_path / "settings").write_text(f"delete.retention.ms = {milliseconds}\n" if milliseconds else "")
-
-    def skip_to(rows: int) -> None:
-        with following(cluster, table, *arguments, "--skip-lost") as follower:
-            follower.until(lambda: len(stored(cluster, table)) == rows)
-            assert catches_up(cluster, table, follower), follower.said()
-            follower.stop()
-
+    url = server.create(table, 1)
     server.send(table, 0, as_object((1, 7, 1)))
     server.send_after_gap(table, as_object((2, 7, 1)))
-    keep_deletes(None)
-    with following(cluster, table, *arguments) as follower:  # The mock never answers the question.
+    with following(cluster, table, url) as follower:  # The mock never answers the question.
         follower.until(lambda: "allow DescribeConfigs" in follower.said())
-    for setting, cause in [("1h", "no whole number"), (1, "lacks the offsets 1 to 2")]:
-        keep_deletes(setting)
-        with following(cluster, table, *arguments) as follower:
-            assert cause in follower.failure()
-        assert stored(cluster, table) == [(1, 7, 1)]
-    skip_to(rows=2)
-    keep_deletes(86_400_000)
-    server.send_after_gap(table, as_object((3, 7, 1)))
-    with following(cluster, table, *arguments) as follower:  # The gap may be older than the raised setting.
-        assert "lacks the offsets 4 to 5" in follower.failure()
-    assert len(stored(cluster, table)) == 2
-    skip_to(rows=3)
-    server.send_after_gap(table, as_object((4, 7, 1)))
-    with following(cluster, table, *arguments) as follower:
-        follower.until(lambda: len(stored(cluster, table)) == 4)
+    assert stored(cluster, table) == [(1, 7, 1)]
+    (tmp_path / "settings").write_text("cleanup.policy=delete")
+    with following(cluster, table, url, f"--kafka-config={tmp_path}/settings") as follower:
+        follower.until(lambda: len(stored(cluster, table)) == 2)
