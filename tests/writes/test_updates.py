@@ -144,7 +144,9 @@ def test_a_few_keys_cannot_make_a_node_hold_too_many_wide_rows(start_cluster):
 def test_only_a_greater_version_applies(cluster, rule):
     table = Table(cluster, VERSIONED)
     body = [row(0, version=6, status="charged_back"), row(0, version=5, status="settled"), row(1, status="x"), row(2)]
-    assert table.post(body, rule).ok() == counts(duplicates=1, stale=2, ties=1, tied=["line 1 (k=1, id=1)"], **{f"{rule}d": 1})
+    assert table.post(body, rule).ok() == counts(
+        duplicates=1, stale=2, ties=1, tied=["line 1 (k=1, id=1)"], **{f"{rule}d": 1}
+    )
     assert table.post([row(0, version=4)], rule).ok() == counts(stale=1)
     assert "version: there is no value" in table.refusal([row(0, version=None)], 400, rule)
     assert "version: there is no value" in table.refusal("k,id,at,status\n1,0,0,x\n", 400, rule)

@@ -17,7 +17,7 @@ import time
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping, Sequence, Sized
-from dataclasses import dataclass
+from dataclasses import dataclass, fields
 from decimal import Decimal
 from typing import Any, Literal, Self, SupportsIndex
 from urllib.parse import quote, urlencode, urlsplit
@@ -366,7 +366,9 @@ class Client:
         that are null in the stored row, which keeps its version. The options are those that refusals name, such as
         decimal_mark="comma".
         """
-        return Written(**self._write(_table(table, "/rows", on_conflict=on_conflict, **options), "inserted", rows, key))
+        answer = self._write(_table(table, "/rows", on_conflict=on_conflict, **options), "inserted", rows, key)
+        known = {field.name for field in fields(Written)}  # A later release may count more.
+        return Written(**{name: value for name, value in answer.items() if name in known})
 
     def delete_rows(
         self, table: str, primary_keys: Iterable[Row], *, key: str | None = None, **options: str | None
