@@ -1,23 +1,26 @@
-"""A record may lie in a partition that has not gone back with the others, or in one that has."""
+"""A rescue closes each table to its files, as a record may have gone back without its rows, or they without it."""
 
 from pathlib import Path
 
 from conftest import StartCluster
-from harness import Cluster, eventually
-from small_tables import create_with, refusal, values
-from tills import count, erase, load, schema, sources, write
+from harness import Cluster, eventually, tallyhost
+from small_tables import create, create_with, refusal, stored, values
+from test_each_row_once import load_cut_short
+from test_late_pieces import run_through
+from test_racing_loads import before
+from tills import REPLACE, TILL_A, change, count, erase, items, load, schema, sources, unload, write
 
 ROWS = 200
 KEYED = {"columns": schema()["columns"][:2], "partition_by": "k", "primary_key": ["k"]}
 
 
-def lose_rows(cluster: Cluster, file: Path, has_key: bool = False, edited: bool = False) -> list[str]:
+def lose_rows(cluster: Cluster, file: Path, has_key: bool = False, corrected: bool = False) -> list[str]:
     """Gives the tables, each of which was loaded while the survivor of a partition was away."""
     # A table's random id decides which partition has its records, and some must lie in the fifth that goes back.
     tables = [f"sales{number}" for number in range(64)]
     for table in tables:
         cluster.create_table(table, KEYED if has_key else schema())
-        if edited:
+        if corrected:
             load(cluster, table, write(file, "k,item\n" + "".join(f"{key},jam\n" for key in range(ROWS))))
     status = cluster.await_healthy()
     keepers = status["catalog"]["replicas"]
@@ -26,7 +29,7 @@ def lose_rows(cluster: Cluster, file: Path, has_key: bool = False, edited: bool 
     cluster.stop(survivor)
     write(file, "k,item\n" + "".join(f"{key},tea\n" for key in range(ROWS)))
     for table in tables:
-        load(cluster, table, file, *(["--if-changed=edited"] if edited else []))
+        load(cluster, table, file, *(["--on-conflict=replace"] if corrected else []))
     cluster.kill(*lost)
     cluster.start(survivor)
     eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
@@ -40,72 +43,120 @@ def rescue_without_loss(cluster: Cluster, *tables: str) -> None:
     eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
 
 
+def adopt(cluster: Cluster, table: str, *arguments: object) -> str:
+    done = cluster.cli("source", "adopt", table, *arguments, check=False)
+    return done.stdout + done.stderr
+
+
+def without_their_records(cluster: Cluster, tables: list[str]) -> list[str]:
+    return [table for table in tables if not sources(cluster, table)]
+
+
 def test_lost_rows_are_not_called_stored(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
-    one, other, *_ = (table for table in lose_rows(cluster, file) if sources(cluster, table))
-    left = count(cluster, one)
-    assert left < ROWS and f"{ROWS - left} of its rows are missing" in refusal(cluster, one, file)
-    assert load(cluster, one, file, "--resend") == (ROWS - left, left)
-    load(cluster, other, file, "--some-gone")
-    assert [load(cluster, table, file) for table in (one, other)] == [(0, ROWS)] * 2
-    assert [count(cluster, table) for table in (one, other)] == [ROWS, left]
+    resent, adopted, replaced, *_ = tables = [table for table in lose_rows(cluster, file) if sources(cluster, table)]
+    left = count(cluster, resent)
+    assert left < ROWS and all("declared lost" in refusal(cluster, table, file) for table in tables)
+    assert load(cluster, resent, file, "--resend") == (ROWS - left, left)
+    assert f"lacks {ROWS - left} of its first {ROWS} rows" in adopt(cluster, adopted, file)
+    assert "count as loaded" in adopt(cluster, adopted, file, "--some-gone")
+    load(cluster, replaced, file, REPLACE)
+    assert [load(cluster, table, file) for table in (resent, adopted, replaced)] == [(0, ROWS)] * 3
+    assert [count(cluster, table) for table in (resent, adopted, replaced)] == [ROWS, left, ROWS]
+
+    new = write(tmp_path / "b.csv", "k,item\n1,bun\n")
+    assert "source open" in refusal(cluster, resent, new) and load(cluster, replaced, new) == (1, 0)
+    cluster.cli("source", "open", resent)
+    assert load(cluster, resent, file, new) == (1, ROWS)
 
 
 def test_a_file_whose_record_was_lost_is_not_doubled(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
-    tables = lose_rows(cluster, file)
-    one = next(table for table in tables if not sources(cluster, table))
+    repaired, deleted, *_ = tables = without_their_records(cluster, lose_rows(cluster, file))
+    left = count(cluster, repaired)
     for table in tables:
-        cluster.cli("load", table, file, check=False)
-        assert count(cluster, table) <= ROWS
-    assert load(cluster, one, write(tmp_path / "b.csv", "k,item\n1,bun\n")) == (1, 0)
-    twin = write(tmp_path / "c.csv", file.read_text().replace("0,tea", "0,pie", 1))
-    assert f"--new-log={twin}" in refusal(cluster, one, twin)
-    assert load(cluster, one, twin, f"--new-log={twin}") == (ROWS, 0)
-    assert "--resend" in refusal(cluster, one, write(file, file.read_text() + "1,jam\n"))
-    load(cluster, one, file, "--resend")
-    assert load(cluster, one, file) == (0, ROWS + 1) and count(cluster, one) == 2 * ROWS + 2
+        assert all("source adopt" in refusal(cluster, table, file, *flags) for flags in ([], ["--resend"]))
+        assert count(cluster, table) == left
+    others = [
+        write(tmp_path / f"{day}.csv", "k,item\n" + "".join(f"{k},{day if k % 4 else 'tea'}\n" for k in range(ROWS)))
+        for day in range(8)
+    ]
+    assert adopt(cluster, repaired, *others, file, "--some-gone").count("is left out") == len(others)
+    load(cluster, repaired, write(file, file.read_text() + "1,jam\n"), "--resend")
+    assert load(cluster, repaired, file) == (0, ROWS + 1) and count(cluster, repaired) == ROWS + 1
+
+    for key in set(range(ROWS)) - set(range(190, 198)):
+        erase(cluster, deleted, key)
+    assert count(cluster, deleted) > 0 and "count as loaded" in adopt(cluster, deleted, file, "--some-gone")
+    cluster.cli("table", "delete", deleted, "--source", file)
+    assert count(cluster, deleted) == 0
+
+
+def test_a_keyed_file_whose_record_was_lost_brings_no_erased_row_back(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "in/a.csv"
+    table, *_ = without_their_records(cluster, lose_rows(cluster, file, has_key=True))
+    erase(cluster, table, key := next(key for key in range(ROWS) if stored(cluster, table, key)))
+    assert "--resend" in refusal(cluster, table, file)
+    assert "declared lost" in cluster.cli("follow", table, file.parent, check=False).stderr
+    assert not stored(cluster, table, key)
+    load(cluster, table, file, "--resend")
+    assert load(cluster, table, file) == (0, ROWS) and count(cluster, table) == ROWS
+
+
+def test_lost_values_are_not_called_stored(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    table, *_ = lose_rows(cluster, file, has_key=True, corrected=True)
+    teas = {"sql": f"select count(*) n from {table} where item = 'tea'"}
+    assert cluster.retrying("POST", "/v1/query", teas).ok()["rows"][0]["n"] < ROWS
+    assert "--resend --on-conflict=replace" in refusal(cluster, table, file)
+    load(cluster, table, file, "--resend", "--on-conflict=replace")
+    assert cluster.retrying("POST", "/v1/query", teas).ok()["rows"] == [{"n": ROWS}]
 
 
 def test_a_load_after_a_rescue_brings_no_erased_key_back(start_cluster: StartCluster, tmp_path: Path) -> None:
-    cluster, file = start_cluster(), write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n")
-    whole, kept, resent = tables = [create_with(cluster) for _ in range(3)]
+    cluster, file = start_cluster(), write(tmp_path / "a.csv", "k,id,v\n1,1,a\n2,2,b\n")
+    whole, kept, opened, resent = tables = [create_with(cluster, v="string") for _ in range(4)]
     for table in tables:
         load(cluster, table, file)
-    for table in (kept, resent):
+    for table in tables[1:]:
         erase(cluster, table, 1)
-    rescue_without_loss(cluster, kept, resent)
-    write(file, file.read_text() + "3,3\n")
-    assert "--some-gone" in refusal(cluster, kept, file)
-    assert load(cluster, whole, file) == load(cluster, kept, file, "--some-gone") == (1, 2)
+    rescue_without_loss(cluster, *tables)
+    write(file, file.read_text() + "3,3,c\n")
+    assert all("declared lost" in refusal(cluster, table, file) for table in tables)
+    assert "first 2 rows count" in adopt(cluster, whole, file) and "give --some-gone" in adopt(cluster, kept, file)
+    adopt(cluster, kept, file, "--some-gone")
+    cluster.cli("source", "open", opened)
+    assert [load(cluster, table, file) for table in (whole, kept, opened)] == [(1, 2)] * 3
     assert load(cluster, resent, file, "--resend") == (2, 1)
-    assert [load(cluster, table, file) for table in tables] == [(0, 3)] * 3
-    assert [count(cluster, table) for table in tables] == [3, 2, 3]
+    assert [load(cluster, table, file) for table in tables] == [(0, 3)] * 4
+    assert [count(cluster, table) for table in tables] == [3, 2, 2, 3]
 
 
-def test_a_lost_record_goes_to_no_file_that_only_shares_some_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
-    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
-    table = next(table for table in lose_rows(cluster, file) if not sources(cluster, table))
-    others = [
-        write(
-            tmp_path / f"{day}.csv", "k,item\n" + "".join(f"{k},{'tea' if k % 4 == 3 else day}\n" for k in range(ROWS))
-        )
-        for day in range(8)
-    ]
-    assert f"--new-log={others[0]}" in refusal(cluster, table, others[0], "--resend")
-    load(cluster, table, *others, file, "--resend")
-    assert count(cluster, table) == (len(others) + 1) * ROWS
+def test_a_lost_record_of_a_replacing_load_brings_no_erased_row_back(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    table, file = create_with(cluster := start_cluster()), write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n")
+    load(cluster, table, file, "--on-conflict=replace")
+    erase(cluster, table, 1)
+    rescue_without_loss(cluster, table)
+    cluster.cli("source", "forget", table, file)  # As if the rescue had lost it.
+    assert "declared lost" in refusal(cluster, table, file, "--on-conflict=replace")
+    piped = tallyhost("load", table, "-", "--dir", cluster.dir, input=file.read_text(), check=False)
+    assert "declared lost" in piped.stderr and count(cluster, table) == 1
 
 
-def test_a_file_whose_rows_were_mostly_updated_can_be_resent(start_cluster: StartCluster, tmp_path: Path) -> None:
-    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
-    table = next(table for table in lose_rows(cluster, file) if not sources(cluster, table))
-    path = f"/v1/tables/{table}/rows"
-    rows = [row for k in range(ROWS) if k % 4 for row in cluster.retrying("GET", f"{path}?key={k}").ok()["rows"]]
-    cluster.retrying("POST", f"{path}?on_conflict=update", [{**row, "item": "paid"} for row in rows]).ok()
-    assert f"--same-log={file}" in refusal(cluster, table, file, "--resend")
-    load(cluster, table, file, "--resend", "--on-conflict=skip", f"--same-log={file}")
-    assert count(cluster, table) == ROWS
+def test_a_lost_record_is_found_after_all_its_rows_were_updated(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table, file = create(cluster := start_cluster(), schema()), write(tmp_path / "a.csv", "k,item\n1,tea\n")
+    load(cluster, table, file)
+    change(cluster, table, 1, "update")
+    rescue_without_loss(cluster, table)
+    cluster.cli("source", "forget", table, file)  # As if the rescue had lost it.
+    assert "declared lost" in refusal(cluster, table, file) and "is left out" in adopt(cluster, table, file)
+    assert "count as loaded" in adopt(cluster, table, file, "--some-gone")
+    assert load(cluster, table, write(file, "k,item\n1,tea\n1,bun\n"), "--resend") == (1, 1)
+    assert items(cluster, table) == ["bun", "changed"]
 
 
 def test_a_failed_resend_does_not_hide_missing_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -120,28 +171,58 @@ def test_a_failed_resend_does_not_hide_missing_rows(start_cluster: StartCluster,
     assert values(cluster, table) == [2, 1]
 
 
-def test_keys_are_found_in_a_table_with_other_columns(start_cluster: StartCluster, tmp_path: Path) -> None:
-    cluster, file = start_cluster(), write(tmp_path / "a.csv", "k,id,v\n1,1,a\n2,2,b\n")
-    load(cluster, table := create_with(cluster, v="string"), file)
+def test_finishing_a_load_after_a_rescue_brings_no_erased_row_back(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster()
+    files = {
+        create_with(cluster): write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n"),
+        create(cluster, schema()): write(tmp_path / "b.csv", "k,item\n1,tea\n2,bun\n"),
+    }
+    for table, file in files.items():
+        load_cut_short(cluster, table, file)
+        erase(cluster, table, 1)
+    rescue_without_loss(cluster, *files)
+    for table, file in files.items():
+        assert "declared lost" in refusal(cluster, table, file) and not stored(cluster, table)
+        assert load(cluster, table, file, "--resend") == (1, 1)
+
+
+def test_a_file_that_was_deleted_before_a_rescue_is_new(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = create_with(cluster := start_cluster())
+    load(cluster, table, file := write(tmp_path / "a.csv", "k,id\n1,1\n2,2\n"))
+    unload(cluster, table, file)
     rescue_without_loss(cluster, table)
-    assert load(cluster, table, write(file, file.read_text() + "3,3,c\n")) == (1, 2)
-    cluster.cli("source", "adopt", table, write(tmp_path / "b.csv", "k,id,v\n2,2,b\n"))
-    assert len(sources(cluster, table)) == 2
+    assert "source open" in refusal(cluster, table, file)
+    cluster.cli("source", "open", table)
+    assert load(cluster, table, file, write(tmp_path / "b.csv", "k,id\n1,1\n3,3\n")) == (3, 1)
+    assert load(cluster, create_with(cluster), file) == (2, 0)
 
 
-def test_rows_that_an_edit_had_replaced_do_not_outlast_the_repair(start_cluster: StartCluster, tmp_path: Path) -> None:
-    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
-    tables = lose_rows(cluster, file, edited=True)
-    loads = {table: cluster.cli("load", table, file, check=False) for table in tables}
-    # The rescue may also undo the very end of the last load, which then goes on by itself.
-    resumed = [table for table in tables if loads[table].returncode != 1]
-    assert set(resumed) <= set(tables[-4:]) and all(loads[table].returncode == 0 for table in resumed)
-    resent, deleted, edited, *_ = (table for table in tables if "rows are missing" in loads[table].stderr)
-    load(cluster, resent, file, "--resend")
-    cluster.cli("table", "delete", deleted, f"--source={file}")
-    load(cluster, edited, file, "--resend")
-    load(cluster, edited, write(file, "k,item\n1,bun\n"), "--if-changed=edited")
-    assert [count(cluster, table) for table in (resent, deleted, edited)] == [ROWS, 0, 1]
-    for table in (resent, *resumed):
-        items = cluster.retrying("POST", "/v1/query", {"sql": f"select item, count(*) as n from {table} group by item"})
-        assert items.ok()["rows"] == [{"item": "tea", "n": ROWS}]
+def test_no_body_passes_for_a_lost_file(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = create(cluster := start_cluster(), schema())
+    keys = range(16)  # The ids of about half of these bodies could be a file's.
+    for key in keys:
+        cluster.insert(table, [{"k": key, "item": "tea"}])
+    rescue_without_loss(cluster, table)
+    files = [write(tmp_path / f"{key}.csv", f"k,item\n{key},tea\n{key},bun\n") for key in keys]
+    for file in files:
+        refusal(cluster, table, file, "--resend")
+        assert "count as loaded" not in adopt(cluster, table, file)
+    cluster.cli("source", "open", table)
+    assert load(cluster, table, *files) == (2 * len(keys), 0)
+
+
+def test_a_record_can_be_lost_twice(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table, file = create(cluster := start_cluster(), schema()), write(tmp_path / "a.csv", TILL_A)
+    load(cluster, table, file)
+    rescue_without_loss(cluster, table)
+    for _ in range(2):
+        cluster.cli("source", "forget", table, file)
+        adopt(cluster, table, file)
+        assert [load(cluster, table, file, "--resend") for _ in range(2)] == [(0, 3)] * 2
+
+
+def test_a_rescue_stops_a_load_that_is_under_way(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table, file = create(cluster := start_cluster(), schema()), write(tmp_path / "a.csv", TILL_A)
+    rescue = before("/rows?", 0, lambda: rescue_without_loss(cluster, table))
+    done = run_through(cluster, lambda _method, path, _body: rescue(path), "load", table, file)
+    assert done.returncode == 1 and count(cluster, table) == 0

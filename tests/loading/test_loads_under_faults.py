@@ -1,9 +1,10 @@
-"""Loads are killed, paused and repeated while their files grow and rotate, rows are erased and nodes crash.
+"""Loads are killed, paused and repeated while their files grow, rotate and are packed, rows are erased and nodes crash.
 
 Every row has a serial number, and the table is read again and again. No row may be there twice, be lost, or be there
 again after it was erased. A backup from the midst of it is restored, and
 loading the files once more must complete it. TALLYHOST_LOAD_SEEDS=100-199 runs other seeds."""
 
+import gzip
 import itertools
 import os
 import random
@@ -23,10 +24,10 @@ FIRST_SEED, LAST_SEED = map(int, os.environ.get("TALLYHOST_LOAD_SEEDS", "1-3").s
 STEPS = 150
 KEYS = range(10)
 ERASABLE = range(5)  # The other keys lose only rows that are deleted by their numbers.
-FLAGS = (ROTATED, COPY, "--unknown-columns=ignore")
+FLAGS = ("--unknown-columns=ignore",)
 HEADER = "k,item,pad\n"
-# What a load may say if it has lost a race with another, or with a rotation.
-LOST_RACES = ("another command has", "has changed since it was checked", "An earlier copy needs no load")
+# What a load may say if it has lost a race with another, or with a writer.
+LOST_RACES = ("another command has", "has changed since it was checked")
 
 
 class Story:
@@ -59,12 +60,15 @@ class Story:
         self.replace(log, log.read_text() + self.lines())
 
     def rotate(self) -> None:
-        log = self.chance.choice(self.logs)
-        log.with_suffix(f".{len(self.written)}.csv").hardlink_to(log)
-        self.replace(log, HEADER + self.lines())
+        """The old log keeps its name, and gets a packed twin."""
+        at = self.chance.randrange(len(self.logs))
+        (self.folder / "next").write_bytes(gzip.compress(self.logs[at].read_bytes(), compresslevel=1))
+        (self.folder / "next").rename(f"{self.logs[at]}.gz")
+        self.logs[at] = self.folder / f"{len(self.written)}.csv"
+        self.replace(self.logs[at], HEADER + self.lines())
 
     def start_load(self) -> None:
-        files = sorted(self.folder.glob("*.csv"))
+        files = sorted(self.folder.glob("*.csv*"))
         files = [self.chance.choice(self.logs), *self.chance.sample(files, self.chance.randint(0, 2))]
         command = [TALLYHOST, "load", self.table, *files, *FLAGS, "--dir", self.cluster.dir]
         self.loads.append(subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True))
@@ -118,7 +122,7 @@ class Story:
         self.finish()
 
     def finish(self) -> None:
-        self.cluster.cli("load", self.table, *sorted(self.folder.glob("*.csv")), *FLAGS)
+        self.cluster.cli("load", self.table, *sorted(self.folder.glob("*.csv*")), *FLAGS)
         there = {serial for key in KEYS for serial in self.read(key)}
         assert (self.gone or self.excused) and there <= set(self.written)
         assert not set(self.written) - there - self.gone - self.excused, "a row is lost"

@@ -43,8 +43,8 @@ Result<SourceRecord> surviving_record(const RemoteTable& table, const NamedFile&
                                     record.rows, table.name(), shell_word(record.name)));
   }
   if (rows > 0) TH_TRY(describe_start(file, rows, record));
+  record.position = record.rows;  // Those of an unfinished load too, as its partitions no longer say which they took.
   if (record.numbers_rows()) record.ticket = table.next_ticket(record.ticket);
-  if (!record.numbers_rows() && record.origin.is_left_out()) record.origin.set(kLevel, {.modified_ns = 1});
   return record;
 }
 

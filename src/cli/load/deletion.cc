@@ -140,12 +140,13 @@ Result<Deleted> delete_source(const ClientOptions& cluster, const std::string& t
                 shell_word(name));
   TH_TRY(table.begin_deletion(client, source));
   const std::uint64_t deleted = TH_TRY(table.delete_rows_of(client, source));
-  if (!source.facts->notes_own_numbers && source.adopted_rows == 0 && deleted < source.position) {
+  if (!source.facts->notes_own_numbers && source.adopted_rows == 0 && deleted < source.rows) {
     return fail(Code::not_found, "rows_missing",
                 "{0} rows are deleted, and {1} were not found. The source's record is too old to say whether those "
-                "brought their own {2} and {3}. If they did, add --rows and the file. If they had gone before, run "
+                "brought their own {2} and {3}. If they did, add --rows and the file. If they had gone or were never "
+                "stored, run "
                 "`tallyhost source forget {4} {5}`",
-                deleted, source.position - deleted, kRowColumn, kDigestColumn, table_name, shell_word(source.name));
+                deleted, source.rows - deleted, kRowColumn, kDigestColumn, table_name, shell_word(source.name));
   }
   TH_TRY(forget(client, table, {source}));
   if (source.adopted_rows == 0) return Deleted{deleted};

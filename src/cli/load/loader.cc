@@ -139,7 +139,11 @@ class Loader::Draft {
       const auto whole = std::ranges::find_if(ids->second, begins);
       return by_id_.at(whole != ids->second.end() ? *whole : *ids->second.begin());
     }
-    return find_read_otherwise(file, *TH_TRY(loader_.read_otherwise()));
+    const SourceRecords& others = *TH_TRY(loader_.read_otherwise());
+    // Its record no longer has the first row of the version that is still stored.
+    const auto correcting = std::ranges::find_if(others, &SourceRecord::is_correcting);
+    if (correcting != others.end() && file.numbered()) return *correcting;
+    return find_read_otherwise(file, others);
   }
 
   Result<> update_numbered(const NamedFile& named, const Plan& plan, SourceRecord& record) const {
@@ -225,7 +229,7 @@ Result<const SourceRecords*> Loader::read_otherwise() {
   if (read_otherwise_) return &*read_otherwise_;
   SourceRecords others = TH_TRY(table_->all_sources(*client_));
   std::erase_if(others, [options = loading_.reading.file.recorded()](const SourceRecord& other) {
-    return other.feed || other.copy_of || other.options == options;
+    return other.feed || other.copy_of || (other.options == options && !other.is_correcting());
   });
   return &read_otherwise_.emplace(std::move(others));
 }

@@ -39,7 +39,8 @@ class Loader {
   const RemoteTable* table_;
   Loading loading_;
   std::optional<TableStanding> standing_;
-  // The sources with other options than this command's. A follower meets new files too often to list them for each.
+  // The sources that no first row finds, as they have other options than this command or an unfinished correction. A
+  // follower meets new files too often to list them for each.
   std::optional<SourceRecords> read_otherwise_;
 };
 

@@ -132,6 +132,10 @@ class Planner {
   }
 
   std::unexpected<Error> like_another(const SourceRecord& other) const {
+    if (other.is_correcting()) {
+      return refuse("it may have the old rows of {0}, whose correction has not ended. First load that with --resend",
+                    shell_word(other.name));
+    }
     return refuse(
         "it begins like the source {0}, which was loaded with {1}. If that file has moved here, run `tallyhost source "
         "rename {table} {0} {name}`, and give its options. If its rows are others, as from another till, give "

@@ -63,7 +63,7 @@ struct Sighting {
   std::optional<SourceRecord> record;
   Match match;
   std::optional<SourceRecord> original;  // If the record is that of a copy, which releases up to 0.8.0 made.
-  // Without a record: a source with its first row, or with its bytes under other options.
+  // Without a record: a source with its first row, with its bytes under other options, or half corrected.
   std::optional<SourceRecord> alike;
 };
 
