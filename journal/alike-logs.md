@@ -1,5 +1,7 @@
 # Only rows make a log new
 
+This was the rule of 0.8.0. It has yielded to [a simpler one](a-name-is-one-file.md).
+
 Logs may open with the same rows, and a quiet day's log has no others. A file that begins with all rows of a source is then that source, grown or copied, or another log. Three fixes chose by inodes and times, and each
 lost or doubled rows elsewhere: `sed -i.bak` leaves what a rotation leaves, and `touch` beside a longer copy what a truncation does.
 

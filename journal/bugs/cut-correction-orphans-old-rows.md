@@ -1,6 +1,6 @@
 # While a correction was cut, other commands did not know of its old rows
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.9.0. [A name is one file](../a-name-is-one-file.md), and no correction begins any more. While one of 0.8.0 is unfinished, new files are refused. See `test_a_cut_correction_is_finished_before_anything_else`. The rest of this page describes 305858cc.
 
 **Found by:** the tester of the loading fixes.
 

@@ -1,6 +1,6 @@
 # Finishing the killed first load of a keyed file brought erased rows back
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.9.0. A load that level 1 left unfinished is refused until it is adopted or resent. See `test_a_keyed_load_that_level_1_left_unfinished_brings_no_row_back_unasked`. The rest of this page describes 305858cc.
 
 **Found by:** the operator's tester.
 

@@ -1,6 +1,6 @@
 # After a rescue, a deleted file with keys counts as having lost its record
 
-**Status:** Open.
+**Status:** Fixed in 0.9.0. [A rescue closes each table to its files](../a-name-is-one-file.md#after-a-rescue), which is one stop for each table. See `test_a_file_that_was_deleted_before_a_rescue_is_new`. The rest of this page describes 305858cc.
 
 **Found by:** the tester of the loading fixes.
 

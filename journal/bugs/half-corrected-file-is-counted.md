@@ -1,6 +1,6 @@
 # Calls count a file whose correction was cut short
 
-**Status:** Fixed in part: from level 2 on, and wholly for up to 4 MiB of rows.
+**Status:** Fixed in 0.9.0. [A name is one file](../a-name-is-one-file.md), and `--if-changed=edited` has gone. `load --replace` is one step at any size. With a deletion and a load, calls see each. See `test_calls_see_one_version_of_a_long_file` and `test_no_call_counts_a_half_corrected_file`. The rest of this page describes 305858cc.
 
 **Found by:** the known-bugs tester
 

@@ -1,6 +1,6 @@
 # A job that runs just after a rotation drops a row, and is then refused
 
-**Status:** Fixed
+**Status:** Fixed in 0.9.0. [A name is one file](../a-name-is-one-file.md). A dated log loads at any time, and one with a fixed name is refused until its source is renamed. See `test_a_job_may_run_just_after_a_rotation`. The rest of this page describes 305858cc.
 
 **Found by:** the reviewer of the fixes of `load`
 

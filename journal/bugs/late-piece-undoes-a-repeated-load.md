@@ -1,6 +1,6 @@
 # A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys
 
-**Status:** Fixed in part: from level 2 on.
+**Status:** Fixed in 0.9.0. [A table has one counter of turns](../a-name-is-one-file.md#turns), and a begun deletion keeps loads out. See `tests/loading/test_late_pieces.py`. The rest of this page describes 305858cc.
 
 **Found by:** the connectors' tester.
 

@@ -1,6 +1,6 @@
 # After a rescue, a repeated load brings deleted rows with keys back
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.9.0. [A rescue closes each table to its files](../a-name-is-one-file.md#after-a-rescue). See `test_a_lost_record_of_a_replacing_load_brings_no_erased_row_back`. The rest of this page describes 305858cc.
 
 **Found by:** a tester of rescues.
 

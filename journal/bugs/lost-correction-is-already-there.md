@@ -1,6 +1,6 @@
 # After a rescue, a file with keys counts as already there though its replaced values were lost
 
-**Status:** Open.
+**Status:** Fixed in 0.9.0. [A rescue closes each table to its files](../a-name-is-one-file.md#after-a-rescue). See `test_lost_values_are_not_called_stored`. The rest of this page describes 305858cc.
 
 **Found by:** the operator tester.
 

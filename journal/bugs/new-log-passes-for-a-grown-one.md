@@ -1,6 +1,6 @@
 # A new log that begins with all rows of its predecessor loses them
 
-**Status:** Fixed in part
+**Status:** Fixed in 0.9.0. [A name is one file](../a-name-is-one-file.md). That rests on the user's word: a name that is reused for a file with all of its old rows still reads as growth, unless the old file is loaded beside it. See `test_the_first_repeat_of_a_log_is_kept`. The rest of this page describes 305858cc.
 
 **Found by:** reading the fix of [a like bug](new-log-is-taken-for-a-copy.md)
 

@@ -1,6 +1,6 @@
 # A pipe calls rows that it has just stored "already there"
 
-**Status:** Open.
+**Status:** Fixed in 0.9.0. [A table has one counter of turns](../a-name-is-one-file.md#turns), and a refused piece is sent again under its key. See `test_a_pipe_counts_the_rows_of_a_piece_that_it_sent_again`. The rest of this page describes 305858cc.
 
 **Found by:** the tester of the loading fixes.
 

@@ -1,6 +1,6 @@
 # Logs that are only renamed lose opening rows
 
-**Status:** Open, fixed in part
+**Status:** Fixed in 0.9.0. [A name is one file](../a-name-is-one-file.md), so a renamed log is refused, and dated ones keep their openings. See `test_renamed_logs_keep_their_openings`. The rest of this page describes 305858cc.
 
 **Found by:** the tester of the fixes of `load`
 

@@ -1,6 +1,6 @@
 # A file whose record a rescue has lost is stored again
 
-**Status:** Fixed in part.
+**Status:** Fixed in 0.9.0. [A rescue closes each table to its files](../a-name-is-one-file.md#after-a-rescue). See `test_a_file_whose_record_was_lost_is_not_doubled` and `test_a_lost_record_is_found_after_all_its_rows_were_updated`. The rest of this page describes 305858cc.
 
 **Found by:** the gaps tester
 

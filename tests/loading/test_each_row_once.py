@@ -157,7 +157,7 @@ def test_a_moved_file_gets_no_other_keys(cluster: Cluster, tmp_path: Path) -> No
     table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k", "at"]})
     load(cluster, table, file := write(tmp_path / "a.csv", "k,at\n1,2026-03-24\n"))
     moved = file.rename(tmp_path / "b.csv")
-    assert "other options" in refusal(cluster, table, moved, "--timezone=+02:00")
+    assert "give its options" in refusal(cluster, table, moved, "--timezone=+02:00")
     assert load(cluster, table, moved, "--timezone=UTC") == (0, 1)
 
 

@@ -105,6 +105,20 @@ def test_a_table_with_a_key_adopts_a_file_whose_rows_have_gone_on_request(upgrad
     assert items(upgraded, "keyed") == ["bun", "coffee", "tea"]
 
 
+def test_an_old_series_is_not_stored_again_under_other_keys(upgraded: Cluster, tmp_path: Path) -> None:
+    """Today's reading moves each hour by five, so most of the file's keys are those of its other rows."""
+
+    def hours(first: int) -> str:
+        return "k,item\n" + "".join(f"2,{hour}\n" for hour in range(first, first + 24))
+
+    post(upgraded, "keyed", hours(5)).ok()
+    upgraded.cli("source", "adopt", "keyed", write(tmp_path / "a.csv", TILL_A))
+    file = write(tmp_path / "series.csv", hours(0))
+    assert "source adopt keyed" in refusal(upgraded, "keyed", file, "--on-conflict=skip")
+    assert "5 of its 24 rows" in upgraded.cli("source", "adopt", "keyed", file, check=False).stderr
+    assert len(stored(upgraded, "keyed", 2)) == 24
+
+
 def test_an_old_body_is_not_stored_again_whether_or_not_it_has_grown(upgraded: Cluster) -> None:
     assert post(upgraded, "tills", TILL_B, "?source=b").ok() == {"inserted": 0, "duplicates": 3}
     assert post(upgraded, "tills", TILL_B + "1,bun\n", "?source=b").json()["reason"] == "same_start"
