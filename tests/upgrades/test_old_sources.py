@@ -102,4 +102,4 @@ def test_a_keyed_load_that_level_1_left_unfinished_brings_no_row_back_unasked(
 def test_a_deletion_of_an_unfinished_source_of_level_1_leaves_no_row(restored: Cluster, tmp_path: Path) -> None:
     file = write(tmp_path / "a.csv", "k,item,_row,_digest\n1,tea,7,7\n1,bun,,\n")
     assert "--rows" in restored.cli("table", "delete", "own", "--source", file, check=False).stderr
-    assert unload(restored, "own", file) == 1 and items(restored, "own") == []
+    assert unload(restored, "own", file) == 2 and items(restored, "own") == []

@@ -227,7 +227,8 @@ Result<std::optional<RowRun>> CheckedFile::start(std::uint64_t rows, std::size_t
 Result<bool> CheckedFile::begins_with(const SourceRecord& source) const {
   if (source.columns > schema_->columns.size())
     return explain({Code::conflict, kSourceChanged, "the table has just gained a column; run this command again"});
-  if (!pieces_.empty() && !passed_ && rows() > 0 && first_row(source.columns) != source.first_row) return false;
+  // That saves a second reading. The record of a copy has no first row.
+  if (!passed_ && rows() > 0 && !source.copy_of && first_row(source.columns) != source.first_row) return false;
   return TH_TRY(start(source.rows, source.columns)) == RowRun{source.rows, source.hash};
 }
 
