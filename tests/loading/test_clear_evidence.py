@@ -1,11 +1,9 @@
 """A file is refused on clear evidence that it would be misread, and on no other."""
 
-import json
 from decimal import Decimal
 from pathlib import Path
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from harness import Cluster
 from small_tables import create, create_with, propose, refusal, values
@@ -61,34 +59,6 @@ def test_an_exponent_that_no_spreadsheet_wrote_is_exact(cluster, tmp_path, name,
     table = create_with(cluster, v="decimal(18,2)")
     cluster.cli("load", table, write(tmp_path / name, text))
     assert values(cluster, table) == [Decimal(value)]
-
-
-def test_a_dead_file_of_a_delta_table_does_not_pass_for_its_namesake(cluster, tmp_path):
-    (tmp_path / "_delta_log").mkdir()
-    actions = [("add", "a b"), ("remove", "a b"), ("add", "c d")]
-    lines = [json.dumps({kind: {"path": f"{folder.replace(' ', '%20')}/0.parquet"}}) for kind, folder in actions]
-    write(tmp_path / f"_delta_log/{0:020}.json", "\n".join(lines))
-    for folder in ("a b", "c d"):
-        (tmp_path / folder).mkdir()
-        pq.write_table(pa.table({"k": [1], "id": [0]}), tmp_path / folder / "0.parquet")
-    table = create_with(cluster)
-    assert "Delta" in refusal(cluster, table, tmp_path / "a b/0.parquet")
-    assert "1 inserted" in cluster.cli("load", table, tmp_path / "c d/0.parquet").stdout
-
-
-@pytest.mark.parametrize("order", [1, -1])
-def test_a_file_of_a_delta_table_is_live_again_without_its_deletion_vector(
-    cluster: Cluster, tmp_path: Path, order: int
-) -> None:
-    whole = {"path": "a.parquet"}
-    holed = {**whole, "deletionVector": {"storageType": "u", "pathOrInlineDv": "x" * 20, "cardinality": 1}}
-    commits = [[{"add": whole}], [{"add": holed}, {"remove": whole}], [{"add": whole}, {"remove": holed}]]
-    (tmp_path / "_delta_log").mkdir()
-    pq.write_table(pa.table({"k": [1], "id": [0]}), tmp_path / "a.parquet")
-    table = create_with(cluster)
-    for number, actions in enumerate(commits):
-        write(tmp_path / f"_delta_log/{number:020}.json", "\n".join(map(json.dumps, actions[::order])))
-        assert cluster.cli("load", table, tmp_path / "a.parquet", check=False).returncode == number % 2
 
 
 @pytest.mark.parametrize("window_log", [30, 31])

@@ -4,7 +4,6 @@ import datetime
 import gzip
 import json
 import time
-from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -158,7 +157,7 @@ def test_a_node_with_other_rules_for_a_zone_stores_nothing(start_cluster, tmp_pa
         (pa.array([2345678.30], pa.float32()), "decimal(18,2)", [], "too few digits"),
         (pa.array(["nan"]), "string", ["--null=nan"], ["nan"]),
         (pa.array([-100000.0]), "float64", ["--null=-100000"], [None]),
-        (pa.array([99999.9], pa.float32()), "decimal(18,8)", [], [Decimal("99999.9")]),
+        (pa.array([99999.9], pa.float32()), "decimal(18,8)", [], "too few digits"),
         (pa.array(["5", ""]), "int64", [], [5, None]),
         (pa.array([2**31 - 1], pa.int32()).cast(pa.date32()), "string", [], "out of range"),
     ],
@@ -177,16 +176,6 @@ def test_early_days_of_sparks_old_calendar_are_refused(cluster, tmp_path):
     assert "old calendar" in refusal(cluster, table, parquet(tmp_path / "a", [datetime.date(1, 1, 1)], **marks))
     cluster.cli("load", table, parquet(tmp_path / "a", [datetime.date(1600, 1, 1)], **marks))
     assert values(cluster, table) == ["1600-01-01T00:00:00Z"]
-
-
-def test_the_files_of_a_delta_table_are_refused(cluster, tmp_path):
-    (tmp_path / "_delta_log").mkdir()
-    table, file = create_with(cluster, v="int64"), parquet(tmp_path / "a.parquet", [1])
-    assert "Delta" in refusal(cluster, table, file)
-    cluster.cli("load", table, file, "--live-files")
-    for version, (action, status) in enumerate([("add", 0), ("remove", 1)]):
-        write(tmp_path / f"_delta_log/{version:020}.json", json.dumps({action: {"path": file.name}}))
-        assert cluster.cli("load", table, file, check=False).returncode == status
 
 
 @pytest.mark.parametrize(

@@ -79,6 +79,12 @@ def test_a_refused_file_leaves_the_table_to_its_writers(cluster: Cluster, tmp_pa
     assert load(cluster, table, write(file, TILL_A + "1,bun\n")) == (1, 3)
 
 
+def test_an_empty_folder_empties_no_table(cluster: Cluster, tmp_path: Path) -> None:
+    load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", TILL_A))
+    file.unlink()
+    assert cluster.cli("load", table, tmp_path, REPLACE, check=False).returncode != 0 and count(cluster, table) == 3
+
+
 def test_another_load_is_refused_until_the_swap(cluster: Cluster, tmp_path: Path) -> None:
     table, other = create(cluster, schema()), write(tmp_path / "b.csv", "k,item\n1,pie\n")
     said: list[str] = []

@@ -17,7 +17,7 @@ def test_a_filled_row_takes_its_sources_next_version(cluster: Cluster, tmp_path:
     filling = write(tmp_path / "b.csv", "k,id,n,v\n1,1,1,5\n1,2,1,7\n1,3,1,6\n")
     said = refusal(cluster, table, filling, "--on-conflict=replace")
     assert FILL in said and f"{filling}: line 2" in said and "line 3" not in said
-    assert values(cluster, table) == [None, 7, 6]
+    assert values(cluster, table) == [None, 7, 6] and "line 2" in refusal(cluster, table, filling)
     assert "1 updated" in cluster.cli("load", table, filling, FILL).stdout
     assert (values(cluster, table), values(cluster, table, "n")) == ([5, 7, 6], [1, 1, 1])
     load(cluster, table, write(tmp_path / "c.csv", "k,id,n,v\n1,1,2,8\n"), "--on-conflict=replace")

@@ -221,7 +221,9 @@ Sent Loader::send(std::span<const OpenFile> files) {
                             std::ranges::all_of(files, [](const OpenFile& open) { return open.file->numbered(); });
   if (!in_any_order || (choices.follows && new_rows < kManyRows)) sending.jobs = 1;
   Sent sent = send_files(*table_, sending, files);
-  if (sent.outcome && !choices.follows) sent.outcome = close(files, sent.totals);
+  // A file with ties stays unfinished, so that no later load calls those stored.
+  if (sent.outcome && !choices.follows && !sent.totals.counts.contains("ties"))
+    sent.outcome = close(files, sent.totals);
   return sent;
 }
 
