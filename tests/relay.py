@@ -22,7 +22,7 @@ def relay(
 ) -> Iterator[str]:
     """Gives a URL. `admit` sees each method, path and body, one at a time; what it turns down gets a final error.
 
-    `copies` collects a way to send each request again."""
+    If it raises ConnectionAbortedError, there is no answer. `copies` collects a way to send each request again."""
     turn = threading.Lock()
 
     class Handler(BaseHTTPRequestHandler):
@@ -32,8 +32,11 @@ def relay(
             send = functools.partial(cluster.request, self.command, self.path, body, headers=headers)
             if copies is not None:
                 copies.append(send)
-            with turn:
-                admitted = admit(self.command, self.path, body)
+            try:
+                with turn:
+                    admitted = admit(self.command, self.path, body)
+            except ConnectionAbortedError:
+                return
             status, answer = 500, b'{"detail": "cut short", "retryable": false}'
             told: dict[str, str] = {}
             if admitted:

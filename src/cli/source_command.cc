@@ -1,3 +1,4 @@
+#include "cli/follow/pg_note.h"
 #include "cli/json_client.h"
 #include "cli/load/adoption.h"
 #include "cli/load/loader.h"
@@ -65,9 +66,13 @@ Result<> forget(const SourceOptions& options) {
                source.numbers_rows() && !source.copy_of
                    ? ", and another load of that file would store them a second time"
                    : "");
-    if (source.feed && (source.feed->era > 0 || source.name.starts_with("postgres:")))
-      fmt::print("PostgreSQL keeps its log until you run: SELECT pg_drop_replication_slot('tallyhost_{:016x}')\n",
-                 source.ticket.id);
+    if (const auto note = follow::PgNote::of(source.feed.value_or(FeedState()));
+        source.feed && note && !note->system.empty()) {
+      fmt::print(
+          "PostgreSQL keeps its log until you run: SELECT pg_drop_replication_slot(slot_name) FROM "
+          "pg_replication_slots WHERE starts_with(slot_name, '{}')\n",
+          follow::slot_prefix_of(TH_TRY(follow::feed_id_of(*source.feed, source.ticket.id))));
+    }
   }
   return {};
 }

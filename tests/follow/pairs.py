@@ -36,6 +36,7 @@ class Pair:
         usual = """create table $ (id int primary key, account int not null, step int, note text);
             alter table $ replica identity full"""
         self.run(definition or usual)
+        self.source = self.name  # What to compare the table with.
 
     def run(self, statements: str) -> None:
         self.server.run(statements.replace("$", self.name))
@@ -50,14 +51,14 @@ class Pair:
     def await_equal(self, follower: Follower) -> None:
         """For a follower that makes no further copy."""
         follower.await_following()
-        expected = as_exact(self.schema, self.server.rows(self.name))
+        expected = as_exact(self.schema, self.server.rows(self.source))
         follower.until(lambda: table_rows(self.cluster, self.name) == expected)
 
     def catches_up(self, follower: Follower) -> bool:
         """False if it stops first. The tables must be equal as soon as the lag says so."""
         if not catches_up(self.cluster, self.name, follower):
             return False
-        assert table_rows(self.cluster, self.name) == as_exact(self.schema, self.server.rows(self.name))
+        assert table_rows(self.cluster, self.name) == as_exact(self.schema, self.server.rows(self.source))
         return True
 
     def check_copied(self, follower: Follower, cause: str = "") -> None:

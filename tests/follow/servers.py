@@ -56,7 +56,7 @@ class Postgres:
     def start(self, folder: str = "data") -> None:
         # The followers must not depend on how the server spells times and floats.
         settings = "wal_level=logical fsync=off listen_addresses=127.0.0.1 unix_socket_directories= datestyle=german"
-        settings += f" timezone=Asia/Kolkata extra_float_digits=0 max_replication_slots=50 port={self._ports.first}"
+        settings += f" timezone=Asia/Kolkata extra_float_digits=0 max_replication_slots=99 port={self._ports.first}"
         with (self._folder / "log").open("a") as log:
             command = [str(POSTGRES / "postgres"), "-D", folder, *(f"--{setting}" for setting in settings.split())]
             self._server = subprocess.Popen(command, stderr=log, **self._user)

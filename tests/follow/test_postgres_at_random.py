@@ -93,7 +93,7 @@ class Nemesis:
         self._plan, self._step = (follower, fault, step, node), -1
         self.has_struck.clear()
 
-    def admit(self, method: str, path: str, _body: bytes) -> bool | None:
+    def admit(self, method: str, path: str, _body: bytes) -> bool:
         if self._plan is None or path.startswith("/v1/cluster") or (self._step < 0 and "/stage" not in path):
             return True
         self._step += 1
@@ -110,7 +110,9 @@ class Nemesis:
         else:
             follower.process.kill()
         self.has_struck.set()
-        return None if fault == "answer lost" else fault in ("killed after", "node killed")
+        if fault == "answer lost":
+            raise ConnectionAbortedError
+        return fault in ("killed after", "node killed")
 
     def mend(self, follower: Follower) -> None:
         """Ends the plan, and starts what it has killed."""

@@ -178,6 +178,7 @@ HARMLESS = {
 @pytest.mark.parametrize("name", [*UNSEEN, *DOUBTFUL, *HARMLESS])
 def test_a_change_between_two_looks_is_followed(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *(UNSEEN | DOUBTFUL | HARMLESS)[name])
+    pair.source = f"(select id, account, step, note::text from {pair.name})"
     with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -126,6 +127,24 @@ def test_slow_answers_do_not_make_a_copy_send_its_rows_one_by_one(cluster: Clust
 
     with relay(cluster, delay) as url, pair.follow("--copy-again", "--url", url, "--token", cluster.token) as follower:
         follower.until(lambda: count(pair) == 1000)
+
+
+def test_a_copy_makes_way_for_the_next_step_of_a_migration(cluster: Cluster, server: Postgres) -> None:
+    pair, is_copying, has_migrated = followed(cluster, server), threading.Event(), threading.Event()
+    pair.run("insert into $ select n, n, 1 from generate_series(21, 250000) n; vacuum full $")
+
+    def delay(_method: str, _path: str, body: bytes) -> bool:
+        if len(body) > 100_000:
+            is_copying.set()
+            has_migrated.wait(1)
+        return True
+
+    with relay(cluster, delay) as url, pair.follow("--url", url, "--token", cluster.token) as follower:
+        follower.until(is_copying.is_set)
+        pair.run("alter table $ add more int; delete from $ where id > 30")
+        has_migrated.set()
+        pair.check_copied(follower)
+        assert "has made way" in follower.said()
 
 
 def test_a_backup_from_within_a_copy_has_the_old_rows(

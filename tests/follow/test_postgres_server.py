@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 from exports import table_rows
 from harness import Cluster
-from pairs import PARTITIONED, PLAIN, Pair, server
+from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from servers import Postgres, following, needs_postgres_18, rejects_in
 
 __all__ = ["server"]
@@ -71,6 +71,31 @@ def test_the_end_drops_or_names_the_slot_of_a_dropped_table(cluster: Cluster, se
     cluster.retrying("DELETE", f"/v1/tables/{here.name}").ok()
     cluster.create_table(here.name, here.schema)
     assert slots[1] in here.refusal("--end")
+
+
+def test_a_copy_needs_no_spare_slot(cluster: Cluster, server: Postgres) -> None:
+    pair, spare = Pair(cluster, server), "current_setting('max_replication_slots')::int - count(*)"
+    with pair.follow() as follower, contextlib.ExitStack() as ending:
+        follower.await_following()
+        ending.callback(
+            server.run, "select pg_drop_replication_slot(slot_name) from pg_replication_slots where plugin is null"
+        )
+        pair.run(f"""select pg_create_physical_replication_slot('other' || n)
+            from generate_series(1, (select {spare} from pg_replication_slots)) n;
+            insert into $ values (1, 1, 1); vacuum full $""")
+        pair.check_copied(follower)
+
+
+def test_only_a_later_start_waits_for_the_server(cluster: Cluster, server: Postgres) -> None:
+    new, known = Pair(cluster, server), migrated_unwatched(cluster, server, PLAIN, "update $ set step = 2")
+    server.stop()
+    with known.follow() as follower:
+        try:
+            assert "Connection refused" in new.refusal()
+            follower.until(lambda: "Connection refused" in follower.said())
+        finally:
+            server.start()
+        assert known.catches_up(follower), follower.said()
 
 
 def test_a_paused_follower_spares_the_slot_of_its_successor(cluster: Cluster, server: Postgres) -> None:

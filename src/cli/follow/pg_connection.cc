@@ -19,9 +19,11 @@ constexpr int kMostStalledChecks = 3;
 
 const char* reason_of(std::string_view state) { return state.starts_with("22") ? kBadPgData : "postgres"; }
 
-// By its SQLSTATE. The classes are those of connections, rollbacks, shortages and operators. The slot may be in use.
+// By its SQLSTATE. The classes are those of connections, rollbacks, shortages and operators. The slot may be in use,
+// or a lock be held.
 bool may_pass(std::string_view state) {
-  return state == "55006" || contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
+  return state == "55006" || state == "55P03" ||
+         contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
 }
 
 // libpq quotes what it cannot parse. After a bare @ or / in a password, it quotes the rest as a host, port or database.

@@ -50,6 +50,8 @@ class PgConnection {
   }
   Result<std::string> literal(std::string_view text);
   std::string server_encoding() const { return PQparameterStatus(connection_.get(), "server_encoding"); }
+  // Of the server's process.
+  std::uint32_t pid() const { return backend_.value_or(Backend()).pid; }
   int server_version() const { return PQserverVersion(connection_.get()); }
 
   struct Received {

@@ -91,7 +91,9 @@ class Copy {
   Result<> copy_rows(const PgLook& look, const PgColumns& columns, ChangeSink& sink, PgWatch& watch) {
     PgEncoding encoding(stage_.options().place, connection_);
     PgRows rows(sink.schema(), columns, session_.reading, encoding, mirror_.keys);
-    std::ignore = TH_TRY(connection_.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, select_from(look, columns)));
+    // To hold one lock and wait a second for another could make a migration the victim of a deadlock.
+    std::ignore = TH_TRY(connection_.run("SET LOCAL lock_timeout = '500ms'; {}; COPY ({}) TO STDOUT", PgEncoding::kRaw,
+                                         select_from(look, columns)));
     std::string line;
     pg::Tuple tuple;
     PgRows::Row row;
@@ -104,12 +106,18 @@ class Copy {
       TH_TRY(read ? sink.add({RowChange::Kind::put, 0, position}, row.values)
                   : sink.reject(0, position, read.error(), pg::spell(tuple)));
       TH_TRY(sink.send_if_due(/*idle=*/false));
-      if (position.minor % kRowsBetweenLooks == 0 && watch.is_due()) TH_TRY(watch.look());
+      if (watch.is_due()) TH_TRY(look_up(watch));
     }
     return {};
   }
 
-  static constexpr std::uint64_t kRowsBetweenLooks = 10'000;
+  // One step of a migration has started this copy, and the next would hold up every query while it waits for that.
+  Result<> look_up(PgWatch& watch) {
+    TH_TRY(watch.look());
+    if (earlier_ == nullptr || !TH_TRY(watch.is_awaited(connection_))) return {};
+    return fail(Code::unavailable, "postgres",
+                "the copy has made way for a statement that waits for its lock. One with --copy-again does not");
+  }
 
   Follower& stage_;
   const PgSession& session_;
@@ -140,6 +148,8 @@ Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& 
   std::ignore = TH_TRY(check_source(look, follower.table().schema(), session.reading, earlier));
   Follower stage = TH_TRY(follower.begin_copy());
   TH_TRY(session.slots.drop_others(feed.slot()));  // No earlier stage can be swapped in any more.
+  // The old slot is only there to prove the server's history, should that restart during the copy.
+  if (!TH_TRY(session.slots.has_room())) TH_TRY(session.slots.drop_others(""));
   const Result<> filled = Copy(stage, session, earlier).fill(feed, publication);
   if (filled) return follower.swap(std::move(stage));
   if (!filled.error().retryable()) std::ignore = drop_try(follower, feed);

@@ -18,7 +18,7 @@ struct PgSession {
 };
 
 // Copies the table into a stage, with a new slot whose log starts at the very moment of the copy, and swaps that in.
-// The slot of the table's last generation stays, for the next session to drop.
+// The next session drops the slot of the table's last generation.
 //
 // Unless it `is_asked_for`, it must erase nothing that the source has lost. The feed then has the mirror of the table's
 // rows, whose server has proved to have their history.

@@ -55,5 +55,7 @@ struct PgNote {
 
 // PgFeed::id, or else that of the feed's record, which has named its slot before level 3.
 Result<std::uint64_t> feed_id_of(const FeedState& state, std::uint64_t record);
+// The names of all its slots begin so. That from before level 3 has no more.
+inline std::string slot_prefix_of(std::uint64_t feed) { return fmt::format("tallyhost_{:016x}", feed); }
 
 }  // namespace th::follow

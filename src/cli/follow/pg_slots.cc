@@ -3,13 +3,14 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/follow/pg_encoding.h"
+#include "cli/follow/pg_note.h"
 
 namespace th::follow {
 
 // The shared lock only marks the connection. Those that bear the mark or hold a slot are listed before the fence, so a
 // follower that was paused ends no connection of its successor.
 Result<PgSlots> PgSlots::claim(Follower& follower, PgConnection& connection, std::uint64_t feed) {
-  PgSlots slots(connection, prefix_of(feed));
+  PgSlots slots(connection, slot_prefix_of(feed));
   const std::uint64_t high = feed >> 33U;
   const std::uint64_t low = feed & INT32_MAX;
   const std::string others = fmt::format(
@@ -33,6 +34,10 @@ Result<std::optional<Lsn>> PgSlots::start_of(const std::string& slot) const {
                               "wal_status IS DISTINCT FROM 'lost'",
                               slot));
   return rows.empty() ? std::nullopt : std::optional(parse_lsn(rows[0].at(0)));
+}
+
+Result<bool> PgSlots::has_room() const {
+  return connection_->has_row("pg_replication_slots HAVING count(*) < current_setting('max_replication_slots')::int");
 }
 
 // From version 18 on, PostgreSQL refuses to update a table whose identity has a generated column that is not published.

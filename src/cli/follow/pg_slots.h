@@ -11,14 +11,14 @@ namespace th::follow {
 // earlier claim. One thread.
 class PgSlots {
  public:
-  // All their names begin so. It is the whole name of the slot that a feed had before level 3.
-  static std::string prefix_of(std::uint64_t feed) { return fmt::format("tallyhost_{:016x}", feed); }
   // The connection outlives it.
   static Result<PgSlots> claim(Follower& follower, PgConnection& connection, std::uint64_t feed);
 
   std::string name_for(std::uint64_t table) const { return fmt::format("{}_{}", prefix_, table); }
   // Where its log starts. None if there is no such slot, or it has lost its log.
   Result<std::optional<Lsn>> start_of(const std::string& slot) const;
+  // Whether the server has room for one more.
+  Result<bool> has_room() const;
   Result<> publish(const PgTable& table, const std::string& name) const;
   // Drops all but the slot and the publication of this name.
   Result<> drop_others(const std::string& kept) const;

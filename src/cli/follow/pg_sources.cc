@@ -24,7 +24,7 @@ Result<std::vector<Source>> list_sources(const Options& options, PgConnection& c
     if (!note || (!note->system.empty() && note->system != system)) continue;
     if (TH_TRY(connection.has_row(
             "pg_replication_slots WHERE starts_with(slot_name, '{}') AND database <> current_database()",
-            PgSlots::prefix_of(TH_TRY(feed_id_of(*record.feed, record.ticket.id))))))
+            slot_prefix_of(TH_TRY(feed_id_of(*record.feed, record.ticket.id))))))
       continue;
     sources.push_back({record.name, note->table});
   }

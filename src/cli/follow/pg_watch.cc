@@ -59,6 +59,11 @@ Result<> PgWatch::explain(const Result<>& outcome) {
   return outcome;
 }
 
+Result<bool> PgWatch::is_awaited(const PgConnection& holder) {
+  return connection_->has_row("pg_locks WHERE CASE WHEN NOT granted THEN {} = ANY(pg_blocking_pids(pid)) END",
+                              holder.pid());
+}
+
 std::optional<std::int64_t> PgWatch::reach(Lsn lsn) {
   std::optional<std::int64_t> time_us;
   for (; !moments_.empty() && moments_.front().flushed <= lsn; moments_.pop_front()) time_us = moments_.front().time_us;

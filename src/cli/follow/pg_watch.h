@@ -25,6 +25,8 @@ class PgWatch {
   Result<> see_expected();
   // A bad record or an error of the server may come from DDL. If so, it gives the verdict on that in its place.
   Result<> explain(const Result<>& outcome);
+  // Whether any statement waits for a lock that this connection holds.
+  Result<bool> is_awaited(const PgConnection& holder);
   // The log has been read up to here. Gives the time of the latest look that this has caught up with, once.
   std::optional<std::int64_t> reach(Lsn lsn);
 

@@ -25,7 +25,7 @@ class Postgres {
   Result<> run() {
     while (!is_stopping()) {
       const Result<> outcome = step();
-      if (outcome) continue;
+      if (outcome || outcome.error().reason == "stopped") continue;
       if (outcome.error().reason != kNeedsCopy) return outcome;
       doubt_ = {feed_.slot(), outcome.error().detail};
     }
@@ -118,6 +118,7 @@ class Postgres {
     }
     if (!feed_.mirror) note_ = {session.system, session.table.id};
     TH_TRY(save_feed());
+    safe_.forget();
     return copy_table(follower_, session, feed_, is_asked_for);
   }
 
@@ -157,9 +158,7 @@ Result<> check_start(Follower& follower, PgConnection& connection, const PgTable
   return follower.check_may_copy();
 }
 
-}  // namespace
-
-Result<> follow_postgres(const Options& options) {
+Result<> start(const Options& options) {
   std::optional connection = TH_TRY(PgConnection::open(options.place));
   if (options.end) return end_source(options, *connection);
   if (options.skip_lost) return fail(Code::bad_request, "usage", "--skip-lost is for Kafka; give --copy-again");
@@ -173,6 +172,24 @@ Result<> follow_postgres(const Options& options) {
   const std::uint64_t feed = TH_TRY(feed_id_of(follower.state(), follower.id()));
   Postgres postgres(follower, reading, source.table.id, feed, TH_TRY(Client::open(options.client)));
   return follower.keep_trying([&postgres] { return postgres.run(); });
+}
+
+Result<bool> is_mirror(const Options& options) {
+  Client client = TH_TRY(Client::open(options.client));
+  return !TH_TRY(load::RemoteTable::open(client, options.table)).mirror().empty();
+}
+
+}  // namespace
+
+// At a first start, a server that does not answer is more likely a wrong URL than a restart.
+Result<> follow_postgres(const Options& options) {
+  for (std::string told; !is_stopping(); pause_for(kReportInterval)) {
+    Result<> outcome = start(options);
+    if (outcome || !outcome.error().retryable() || options.end || !is_mirror(options).value_or(false)) return outcome;
+    if (std::exchange(told, outcome.error().detail) != outcome.error().detail)
+      fmt::print(stderr, "Trying again: {}\n", printable(told));
+  }
+  return {};
 }
 
 }  // namespace th::follow

@@ -15,6 +15,8 @@ class SafePosition {
 
   // The feed's record has this position by now. It never waits, and gives the safe position when that has moved.
   std::optional<std::uint64_t> note_saved(std::uint64_t position);
+  // For a new slot, whose log starts after all that has been noted.
+  void forget() { waiting_.clear(); }
 
  private:
   struct Saved {
