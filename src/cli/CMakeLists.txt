@@ -1,4 +1,5 @@
 th_module(cli DEPS th_fake th_os th_node z zstd)
+th_fuzzer(delta_log th_cli)
 th_fuzzer(follow th_cli)
 th_fuzzer(where th_cli)
 

@@ -1,8 +1,10 @@
 """A table mirrors a Delta table that delta-rs writes."""
 
 import datetime
+import itertools
 import random
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -11,10 +13,11 @@ import pytest
 from conftest import StartCluster
 from deltalake import DeltaTable, write_deltalake
 from harness import Cluster, eventually, tallyhost
+from object_server import ObjectServer
 from relay import relay
 from servers import catches_up, following, rejects_in
 from small_tables import create, create_with, propose, refusal, stored, values
-from tills import erase, post, schema
+from tills import erase, items, post, schema
 
 
 def append(root: Path, *keys: int, **options: Any) -> None:
@@ -97,6 +100,70 @@ def test_a_mirror_has_one_writer_until_it_is_ended(cluster: Cluster, table: str,
     assert "--copy-again" in refusal(cluster, table, root)
     assert after_a_load(cluster, table, file) == [1, 8, 9]
     assert after_a_load(cluster, table, root, "--copy-again") == [1]
+
+
+def test_a_root_that_has_moved_is_another_source(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    append(old := tmp_path / "old", 1)
+    cluster.cli("load", table, old)
+    append(new := old.rename(tmp_path / "new"), 2)
+    assert "--end" in refusal(cluster, table, new, "--copy-again")
+    cluster.cli("load", table, old, "--end")
+    assert after_a_load(cluster, table, new, "--copy-again") == [1, 2]
+
+
+def test_calls_see_the_old_rows_until_a_copy_is_whole(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    def look(_method: str, path: str, _body: bytes) -> bool:
+        if "/rows" in path:
+            seen.append(keys(cluster, table))
+        return True
+
+    seen: list[list[int]] = []
+    for key in range(4):
+        append(tmp_path, key)
+    cluster.cli("load", table, tmp_path)
+    DeltaTable(tmp_path).delete("k = 0")
+    with relay(cluster, look) as url:
+        tallyhost("load", table, tmp_path, "--url", url, "--token", cluster.token)
+    assert (seen, keys(cluster, table)) == ([[0, 1, 2, 3]] * 3, [1, 2, 3])
+
+
+@pytest.mark.parametrize("stalls_at", range(5))
+def test_a_stalled_load_doubles_no_compacted_row(cluster: Cluster, table: str, tmp_path: Path, stalls_at: int) -> None:
+    """It has chosen two appended files. A second load finds only their compaction, and the first file still live."""
+
+    def overtake(_method: str, path: str, _body: bytes) -> bool:
+        if path.endswith("/sources") and next(requests) == stalls_at:
+            DeltaTable(tmp_path).optimize.compact(partition_filters=[("item", "=", "jam")])
+            clean_the_log(tmp_path)
+            cluster.cli("load", table, tmp_path)
+        return True
+
+    requests = itertools.count()
+    append(tmp_path, 1, partition_by=["item"])
+    cluster.cli("load", table, tmp_path)
+    for key in (2, 3):
+        write_deltalake(tmp_path, pa.table({"k": [key], "item": ["jam"]}), mode="append")
+    with relay(cluster, overtake) as url:
+        tallyhost("load", table, tmp_path, "--url", url, "--token", cluster.token, check=False)
+    assert keys(cluster, table) == after_a_load(cluster, table, tmp_path) == [1, 2, 3]
+    assert next(requests) > stalls_at
+
+
+def test_a_delta_table_in_s3_is_mirrored(cluster: Cluster, table: str, s3: ObjectServer, tmp_path: Path) -> None:
+    def after_an_upload() -> list[int]:
+        for file in filter(Path.is_file, tmp_path.rglob("*")):
+            with s3.files().open_output_stream(f"{root.removeprefix('s3://')}/{file.relative_to(tmp_path)}") as stream:
+                stream.write(file.read_bytes())
+        return after_a_load(cluster, table, root)
+
+    root = s3.place()
+    write_deltalake(tmp_path, pa.table({"k": [1, 2], "item": ["a b", "c/d"]}), partition_by=["item"])
+    assert after_an_upload() == [1, 2]
+    append(tmp_path, 3)
+    assert after_an_upload() == [1, 2, 3]
+    DeltaTable(tmp_path).delete("k = 2")
+    DeltaTable(tmp_path).create_checkpoint()
+    assert (after_an_upload(), items(cluster, table)) == ([1, 3], ["a b"])
 
 
 @pytest.mark.parametrize("fate", ["remade", "restored", "put back", "forked"])
@@ -211,6 +278,35 @@ def test_a_follower_erases_no_row_unasked(cluster: Cluster, table: str, tmp_path
         erase(cluster, table, 1)
         append(tmp_path, 2)
         assert catches_up(cluster, table, follower) and keys(cluster, table) == [2]
+
+
+def test_a_folder_that_becomes_a_delta_table_is_no_longer_plain(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    with following(cluster, table, tmp_path) as follower:
+        assert catches_up(cluster, table, follower)
+        DeltaTable.create(tmp_path, pa.schema({"k": pa.int64(), "item": pa.string()}))
+        assert "has become a Delta table" in follower.failure()
+    with following(cluster, table, tmp_path) as follower:
+        assert catches_up(cluster, table, follower)
+        append(tmp_path, 1)
+        assert catches_up(cluster, table, follower) and keys(cluster, table) == [1]
+
+
+def test_a_follower_may_be_killed_at_any_time(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    draw, rows = random.Random(1), [0]
+    append(tmp_path, 0)
+    for key in range(1, 13):
+        with following(cluster, table, tmp_path) as follower:
+            append(tmp_path, key, key)
+            rows += [key, key]
+            if key % 3 == 0:
+                DeltaTable(tmp_path).delete(f"k = {key - 1}")
+                rows = [row for row in rows if row != key - 1]
+            if key % 4 == 0:
+                DeltaTable(tmp_path).optimize.compact()
+            time.sleep(draw.random() / 2)
+            assert follower.process.poll() is None, follower.said()
+    with following(cluster, table, tmp_path) as follower:
+        assert catches_up(cluster, table, follower) and keys(cluster, table) == rows
 
 
 def test_a_follower_sets_bad_rows_aside(cluster: Cluster, table: str, tmp_path: Path) -> None:

@@ -278,6 +278,19 @@ def test_a_round_float_doubles_no_key_of_an_earlier_release(cluster: Cluster, tm
     assert values(cluster, table, "id") == [30000001024]
 
 
+def test_an_old_series_from_spark_is_not_adopted(cluster: Cluster, tmp_path: Path) -> None:
+    """An early release read its instants as times in New York, so 19 of its 24 keys are those of other rows."""
+    columns = [{"name": "k", "type": "int64"}, {"name": "at", "type": "timestamp"}]
+    table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k", "at"]})
+    times = [datetime.datetime.fromisoformat(f"2026-01-01T{hour:02}:00") for hour in range(24)]
+    cluster.insert(table, [{"k": 1, "at": f"{time.isoformat()}-05:00"} for time in times])
+    rows = pa.table({"k": [1] * 24, "at": times}, metadata={"org.apache.spark.version": "3.5.0"})
+    pq.write_table(rows, file := tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
+    refused = cluster.cli("source", "adopt", table, file, "--timezone=America/New_York", check=False)
+    assert refused.returncode == 1 and "5 of its 24 rows" in refused.stderr
+    assert len(stored(cluster, table)) == 24
+
+
 def test_F2_options_apply_to_text_and_not_to_numbers(cluster, tmp_path):
     for array in (["2,500"], [2.5], [Decimal("2.500")]):
         assert loaded(cluster, tmp_path, array, "decimal(9,3)", "--decimal-mark=comma") == [Decimal("2.5")]

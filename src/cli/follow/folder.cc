@@ -123,6 +123,9 @@ class Folder {
 
   // False if it has to be repeated.
   Result<bool> scan() {
+    if (load::find_delta_root({&follower_.name(), 1}))
+      return fail(Code::bad_request, "lake_table", "{} has become a Delta table. To mirror it, run this command again",
+                  follower_.name());
     FolderScan found = TH_TRY(FolderScan::take(follower_.options().place, linked_));
     if (!found.is_settled) return false;
     for (const std::string& path : found.left_out) {

@@ -235,7 +235,7 @@ Result<std::vector<std::string>> names_in_log(const std::string& folder) {
 Result<DeltaSnapshot> DeltaSnapshot::read(const std::string& root) {
   const std::string folder = root + "/_delta_log";
   const Listing listing(TH_TRY(names_in_log(folder)));
-  if (listing.versions.empty()) return fail(Code::bad_request, kNoCommit, "the Delta table {} has no commit", root);
+  if (listing.versions.empty()) return fail(Code::bad_request, "lake_table", "the Delta table {} has no commit", root);
   Replay replay;
   std::uint64_t next = listing.first_version;
   for (const auto& [version, parts] : listing.versions) {

@@ -13,9 +13,6 @@ namespace th::load {
 // By their paths from the table's root, with their partition values.
 using DeltaFiles = std::map<std::string, FolderValues>;
 
-// The reason of a failure for a log that has no version yet.
-inline constexpr const char* kNoCommit = "no_commit";
-
 // A Delta table at its latest version.
 struct DeltaSnapshot {
   // Reads the latest whole checkpoint, and the commits after it. Where S3 forbids a listing, they are sought by name.
