@@ -1,6 +1,6 @@
 # A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed
 
-**Status:** Fixed, as far as the operator's word goes. A table from before 0.7.0 takes no file until `source adopt` has said which it holds, and that refuses a file whose rows get other keys now. Tests: `test_no_file_is_loaded_until_the_old_ones_are_adopted`, `test_an_old_series_from_spark_is_not_adopted`.
+**Status:** Fixed, as far as the operator's word goes. A table from before 0.7.0 takes no file until `source adopt` has said which it holds, and that refuses a file whose rows get other keys now. Tests: `test_an_old_series_is_not_stored_again_under_other_keys`, `test_an_old_series_from_spark_is_not_adopted`.
 
 The rest describes 305858cc, where it was: fixed in part. Since 0.7.0 nothing looks for old readings, and [such a file is an upgrade step](../sources.md#what-is-left).
 

@@ -124,7 +124,7 @@ class KafkaFeed(Feed):
 
 
 class FolderFeed(Feed):
-    """A log that is written in pieces that end anywhere. Its crash is a rotation: the next log begins, and the last is packed."""
+    """A log that is written in pieces that end anywhere. At a crash it is packed, and the next one begins."""
 
     def __init__(self, folder: Path, table: str, seed: int, ids: int, schema: dict[str, Any]) -> None:
         super().__init__(table, seed, ids)

@@ -38,7 +38,7 @@ class History:
         elif luck < 0.8 and follower:
             await_a_look(self._cluster, self.table, follower)
             assert stored(self._cluster, self.table) == self.expected()
-            self._erase() if luck < 0.7 else self._remove()
+            (self._erase if luck < 0.7 else self._remove)()
 
     def _write(self) -> None:
         self._steps += 1
@@ -123,7 +123,8 @@ def test_a_log_that_is_truncated_before_its_reading_undoes_no_newer_row(cluster:
 def test_a_link_into_another_folder_loses_no_last_rows(cluster: Cluster, tmp_path: Path, is_down: bool) -> None:
     def rotate() -> None:
         link(folder / "live.csv", put(tmp_path / "tuesday.csv", text_of([(3, 1, 1)])))
-        await_a_look(cluster, table, follower) if not is_down else None
+        if not is_down:
+            await_a_look(cluster, table, follower)
         append(monday, "2,1,1\n")
         (tmp_path / ".part").write_bytes(gzip.compress(monday.read_bytes()))
         (tmp_path / ".part").rename(f"{monday}.gz")

@@ -62,7 +62,8 @@ def test_partition_values_come_from_the_log(cluster: Cluster, tmp_path: Path) ->
     add(root, "Xq/b.parquet", 2, v="FR")
     cluster.cli("load", table, root)
     assert values(cluster, table) == ["DE", "FR"]
-    assert "--folders=ignore" in refusal(cluster, without_v := create_with(cluster), root)
+    without_v = create_with(cluster)
+    assert "--folders=ignore" in refusal(cluster, without_v, root)
     cluster.cli("load", without_v, root, "--folders=ignore")
     assert count(cluster, without_v) == 2
 

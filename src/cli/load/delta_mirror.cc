@@ -147,7 +147,7 @@ Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFi
 
   const SourceRecord begun = record_of(root_, position_, loading_, table.schema());
   if (begun != record_) TH_TRY(table.change_sources(client, std::array{SourceChange{record_, begun}}));
-  const Totals totals = TH_TRY(send(client, table, files, see));
+  Totals totals = TH_TRY(send(client, table, files, see));
   DeltaPosition whole = position_;
   whole.base = whole.version;
   const SourceRecord ended = record_of(root_, whole, loading_, table.schema());
@@ -191,7 +191,7 @@ Result<Totals> load_delta(Client& client, const RemoteTable& table, const std::s
   // Only now are other writers shut out. A second load may also have got further than this one's snapshot.
   const DeltaUpdate copy = TH_TRY(DeltaUpdate::plan(client, table, root, loading, copy_again));
   if (!copy.is_copy()) return fail(Code::conflict, kSourceChanged, "{} has changed meanwhile; load it again", root);
-  const Result<Totals> totals = copy.apply(client, stage.table());
+  Result<Totals> totals = copy.apply(client, stage.table());
   if (!totals) return std::unexpected(stage.explain(totals.error()));
   TH_TRY(stage.swap(client));
   return totals;
