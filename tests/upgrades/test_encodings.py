@@ -1,9 +1,7 @@
 """No encoding changes without a new level, and a level changes only what older programs never see."""
 
-import itertools
-
 from harness import BUILD, TALLYHOST, Cluster
-from wire_shapes import RECORDS, broken, of_build, of_level, of_program, spell
+from wire_shapes import RECORDS, broken, carried_into, of_build, of_level, of_program, spell
 
 LEVELS = sorted(int(record.stem) for record in RECORDS.iterdir())
 
@@ -19,8 +17,8 @@ def test_the_program_has_the_encodings_of_its_newest_level(cluster: Cluster) -> 
 
 def test_each_level_only_adds_to_the_one_before() -> None:
     assert list(range(1, len(LEVELS) + 1)) == LEVELS
-    for before, level in itertools.pairwise(LEVELS):
-        assert spell(broken(of_level(before), of_level(level), level)) == ""
+    for level in LEVELS[1:]:
+        assert spell(broken(carried_into(level), of_level(level), level)) == ""
 
 
 def test_a_new_field_is_seen_and_passes_only_at_its_level() -> None:

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from format_fixtures import FILE, FIXTURES, ask
-from harness import tallyhost
-from traffic import activity_row
+from harness import RISK_SERVICE, eventually, tallyhost
+from traffic import ALL_TIME, activity_row
 
 
 @pytest.fixture(params=sorted(path.name for path in FIXTURES.glob("*.tar.xz")) or ["missing"])
@@ -27,16 +27,36 @@ def covers(now, then):
     return now == then
 
 
-def assert_answers(cluster, recorded):
+def assert_recorded(cluster, recorded):
     for question, then in recorded:
         now = ask(cluster, question)
-        # A repeat that names no source is refused now. The empty one stands for the same rows.
+        # A repeat that names no source is refused from 0.8.0 on. The empty one stands for the same rows.
         if question["path"] == "/v1/tables/numbered/rows" and not question.get("key"):
             assert now == 409
-            now = ask(cluster, {**question, "path": question["path"] + "?source="})
+            named = ask(cluster, {**question, "path": question["path"] + "?source="})
+            assert named == {"inserted": 0, "duplicates": len(question["body"])}
+            now = now if then == 409 else named
         assert covers(now, then), f"{question['path']} gives {now}, and gave {then}"
-    assert cluster.insert("activity", [activity_row(10**6)], token=recorded[0][0]["token"])["inserted"] == 1
-    assert_loads_go_on(cluster, recorded[0][0]["token"])
+
+
+def runs_the_service(question):
+    return question["path"].startswith("/services/") and "key" not in question
+
+
+def access_to(cluster, token):
+    return ("--url", cluster.url(1), "--token", token)
+
+
+def rebuild(cluster, token):
+    tallyhost("deploy", RISK_SERVICE, *access_to(cluster, token))
+
+
+def assert_goes_on(cluster, recorded):
+    """At the newest level, with the service built again."""
+    token = recorded[0][0]["token"]
+    assert_recorded(cluster, [each for each in recorded if each[0]["path"] != "/v1/services/risk"])
+    assert cluster.insert("activity", [activity_row(10**6)], token=token)["inserted"] == 1
+    assert_loads_go_on(cluster, token)
 
 
 def assert_loads_go_on(cluster, token):
@@ -44,8 +64,7 @@ def assert_loads_go_on(cluster, token):
         return
     (cluster.dir / "file.csv").write_text(FILE + "1\n")
     for source in ("first-whole", "first-cut", "second-whole", "second-cut"):
-        access = ("--url", cluster.url(1), "--token", token)
-        done = tallyhost("load", "files", cluster.dir / "file.csv", f"--source={source}", *access)
+        done = tallyhost("load", "files", cluster.dir / "file.csv", f"--source={source}", *access_to(cluster, token))
         assert "1 inserted, 2 already there" in done.stdout
 
 
@@ -55,7 +74,13 @@ def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
     cluster.wipe(1)
     (fixture / "data").rename(cluster.data_dir(1))
     cluster.start(1)
-    assert_answers(cluster, json.loads((fixture / "data.json").read_text()))
+    recorded = json.loads((fixture / "data.json").read_text())
+    token = recorded[0][0]["token"]
+    assert_recorded(cluster, recorded)
+    rebuild(cluster, token)
+    eventually(lambda: cluster.request("GET", "/readyz").status == 200, "the node to be ready")
+    tallyhost("upgrade", "finish", *access_to(cluster, token))
+    assert_goes_on(cluster, recorded)
     assert "damaged" not in cluster.log(1)
 
 
@@ -84,4 +109,8 @@ def assert_restores(start_cluster, fixture, *source, restores=1):
     )
     for token in admin["tokens"][-restores:]:
         cluster.cli("token", "revoke", "admin", token["id"])
-    assert_answers(cluster, recorded)
+    token = recorded[0][0]["token"]
+    assert_recorded(cluster, [each for each in recorded if not runs_the_service(each[0])])
+    assert cluster.call("risk/summary", ALL_TIME, token=token).json()["reason"] == "needs_rebuild"
+    rebuild(cluster, token)
+    assert_goes_on(cluster, recorded)

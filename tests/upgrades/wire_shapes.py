@@ -12,6 +12,26 @@ from pathlib import Path
 RECORDS = Path(__file__).with_name("levels")
 # A node or a command makes these again if it cannot read them, and sends them to no other.
 DERIVED = ("develop::", "slices::Envelope", "slices::StoredSlice", "rows::KeyFile::", "rows::Locator::")
+# What the programs of a level decode no more. The rest of a level's predecessor must stay, if need be under a new name.
+RETIRED = {
+    3: (
+        "Correct",  # Requests of commands, which must be of the nodes' release.
+        # A mirror of PostgreSQL is copied anew, so these parts of its note are passed over as bytes.
+        "follow::PgFingerprint",
+        "follow::PgKeySpellings",
+        "follow::PgNote::Proof",
+        "follow::PgStaleKeys",
+    )
+}
+RENAMED = {
+    3: {
+        "follow::Gaps::Compaction": "follow::Compaction",
+        "follow::Note": "follow::TopicNote",
+        "follow::RejectedKeys": "follow::TopicNote::UnusedRejects",
+        "follow::RowOrder::Placement": "follow::TopicNote::Placement",
+        "follow::RowOrder::State": "follow::TopicNote::UnusedOrder",
+    }
+}
 SPELLINGS = {
     " >": ">",
     "std::__cxx11::basic_string<char, std::char_traits<char>, std::allocator<char>>": "text",
@@ -78,6 +98,16 @@ def spell(encodings: set[Encoding]) -> str:
 def of_level(level: int) -> set[Encoding]:
     lines = (line.partition(" = ") for line in (RECORDS / f"{level}.txt").read_text().splitlines())
     return {(name, tuple(split(fields))) for name, _, fields in lines}
+
+
+def carried_into(level: int) -> set[Encoding]:
+    """Those of the level before that this one must still read, under their present names."""
+
+    def rename(text: str) -> str:
+        return re.sub(r"[\w:]+", lambda name: RENAMED.get(level, {}).get(name[0], name[0]), text)
+
+    kept = (encoding for encoding in of_level(level - 1) if not encoding[0].startswith(RETIRED.get(level, ())))
+    return {(rename(name), tuple(map(rename, fields))) for name, fields in kept}
 
 
 def broken(before: set[Encoding], after: set[Encoding], level: int) -> set[Encoding]:

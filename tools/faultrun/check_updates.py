@@ -31,7 +31,7 @@ def outcome(exchange: Exchange) -> Any:
     answer = json.loads(exchange.answer)
     if exchange.request.method == "GET":
         return {row["id"]: row for row in answer["rows"]}
-    return {name: count for name, count in answer.items() if count}
+    return {name: count for name, count in answer.items() if count and name != "tied"}
 
 
 def applied(rows: Rows, exchange: Exchange) -> tuple[Rows, Any]:
@@ -61,6 +61,7 @@ def applied(rows: Rows, exchange: Exchange) -> tuple[Rows, Any]:
             counts["duplicates"] += 1
         elif stored and request.path.startswith(VERSIONED) and new["version"] <= stored["version"]:
             counts["stale"] += 1
+            counts["ties"] += new["version"] == stored["version"]
         else:
             counts["inserted" if not stored else "updated" if updates else "replaced"] += 1
             after[row["id"]] = new
