@@ -37,9 +37,10 @@ class Replacer {
     return insist(filling).status == 200 ? std::optional("/v1/tables/t/stages/" + id) : std::nullopt;
   }
 
-  void replace() {
+  void replace(Task meanwhile = [] {}) {
     const std::optional<std::string> stage = fill_stage();
     if (!stage) return;
+    meanwhile();
     const HttpResponse swapped = insist({"POST", *stage + "/swap"});
     if (swapped.status == 409 && swapped.body.contains("stage_gone")) return;
     ASSERT_THAT(swapped, HasStatus(200));
@@ -157,17 +158,37 @@ TEST_P(SwapsUnderFaults, LoseNoWriteReviveNoRowAndShowOneGeneration) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SwapsUnderFaults, testing::Range<std::uint64_t>(1, 25));
 
-class Swapping : public Script {};
+class Swapping : public Script {
+ protected:
+  // Returns a gateway that from now on learns of no change unless it asks.
+  NodeId deafen() {
+    const NodeId deaf = bed.leader(kCatalogGroup) == NodeId(2) ? NodeId(3) : NodeId(2);
+    drop("sweeps", [=](const fake::Packet& it) { return it.to == deaf && is<cluster::Sweep>(it); });
+    return deaf;
+  }
+
+  Replacer replacer{bed};
+};
+
+TEST_P(Swapping, ANodeThatMissedTheStageLosesNoWriteAndRevivesNoRow) {
+  replacer.create();
+  const NodeId deaf = deafen();
+  for (int round = 0; round < 8; ++round) {
+    replacer.replace([&] {
+      round % 2 == 0 ? replacer.insert(deaf) : replacer.erase(deaf);
+      world.run_for(1s);
+    });
+    replacer.check_writes();
+  }
+  EXPECT_EQ(replacer.live(), 4);
+}
 
 // The drop reaches no partition for a while, and one gateway has yet to hear of the swap.
 TEST_P(Swapping, NoCallSeesTheOldRowsAfterOneSawTheNew) {
-  Replacer replacer(bed);
   replacer.create();
   const std::string path = replacer.fill_stage().value();
-  const NodeId keeper = bed.leader(kCatalogGroup);
-  const TableId old = bed.node(keeper)->cluster().catalog()->tables.at("t").id;
-  const NodeId deaf = keeper == NodeId(2) ? NodeId(3) : NodeId(2);
-  drop("sweeps", [=](const fake::Packet& it) { return it.to == deaf && is<cluster::Sweep>(it); });
+  const TableId old = bed.node(kGateway)->cluster().catalog()->tables.at("t").id;
+  const NodeId deaf = deafen();
   drop("drops", [command = encode(PartitionCommand(DropTable{old}))](const fake::Packet& it) {
     return is<cluster::Propose>(it) && it.bytes.contains(command);
   });
