@@ -17,6 +17,8 @@ A write to the old table must not be acknowledged and then vanish, and a row tha
 
 The fence is part of the stage's table job, and not a step of the asking node, as it is for a drop. So it survives that node, and the swap can tell from the catalog alone that it is in place.
 
+The abandonment at first waited to be spread to every node, like any change. The simulator showed a delete taking 1 to 2 s beside one silent node, and ending as `503` when the swap came meanwhile. It now needs only the catalog's leader.
+
 Deletes that come more often than a copy takes will starve the copy. Refusing them would make an erasure wait for a load.
 
 ## Calls across a swap

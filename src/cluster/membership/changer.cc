@@ -313,6 +313,8 @@ void Changer::await_effect(JobPtr job) {
     }
     if (!refreshed) return job->done(std::unexpected(refreshed.error()));
     if (affects_rights(job->change)) return outlast_leases(std::move(job));
+    // A delete waits for this one. A node that still knows the stage asks again before it refuses a write.
+    if (std::holds_alternative<AbandonStage>(job->change)) return end(std::move(job), {});
     // A node that the catalog's leader has given up on may still serve the others.
     sweeper_.spread(context_.catalog->current_nodes(),
                     [this, version = context_.catalog->version, job = std::move(job)](Unheard unheard) mutable {
