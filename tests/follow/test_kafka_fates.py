@@ -142,7 +142,7 @@ def test_the_table_ends_as_the_source(start_cluster: StartCluster, broker: Broke
     with relay(cluster, ambush.admit) as url:
         command = [source.url, FULL, "--rejects=/dev/null", "--url", url, "--token", cluster.token]
         with following(cluster, table, *command) as follower:
-            for fate in draw.sample(fates, len(fates)):
+            for turn, fate in enumerate(draw.sample(fates, len(fates))):
                 source.change(40, not has_versions)
                 follower.await_following()
                 time.sleep(draw.uniform(0, 0.2))
@@ -173,9 +173,13 @@ def test_the_table_ends_as_the_source(start_cluster: StartCluster, broker: Broke
                 if fate == "ambush":
                     eventually(ambush.has_struck)
                 if fate == "new topic":
+                    has_stored = turn > 0 or rows_of(cluster, table)  # If not, any topic is as good as the first.
                     follower.start()
-                    assert "made again" in follower.failure()
-                    assert rows_of(cluster, table) <= source.states
+                    if has_stored or not catches_up(cluster, table, follower):
+                        assert "made again" in follower.failure()
+                        assert rows_of(cluster, table) <= source.states
+                    else:
+                        assert rows_of(cluster, table) == source.expected()
                     with following(cluster, table, *command, "--copy-again") as copier:
                         copier.await_following()
                     assert rows_of(cluster, table) == source.expected()
