@@ -1,17 +1,14 @@
-"""A follower reads values as `load` does, and a key always in one way."""
+"""A follower of PostgreSQL reads values as `load` does, and a key always in one way."""
 
-from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import Cluster, eventually
+from harness import Cluster
 from pairs import Pair
 from pairs import server as postgres
-from servers import Kafka, Postgres, catches_up, following
-from small_tables import create
-from test_follow_kafka import server as kafka
+from servers import Postgres, catches_up
 
-__all__ = ["kafka", "postgres"]
+__all__ = ["postgres"]
 
 
 def schema_of(*key: str, **types: str) -> dict[str, Any]:
@@ -22,21 +19,6 @@ def schema_of(*key: str, **types: str) -> dict[str, Any]:
 def values(cluster: Cluster, table: str, key: int = 1) -> list[list[Any]]:
     rows = cluster.retrying("GET", f"/v1/tables/{table}/rows?key={key}").ok()["rows"]
     return [[value for name, value in row.items() if name != "id"] for row in rows]
-
-
-def test_a_count_of_debezium_is_a_wall_clock_time(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of(paid="timestamp", due="timestamp"))
-    url = kafka.create(table, 1)
-    types = {"paid": "MicroTimestamp", "due": "Date"}
-    fields = [{"field": name, "name": f"io.debezium.time.{kind}"} for name, kind in types.items()]
-    day = 20_544  # 2026-04-01
-    event = {"op": "c", "after": {"id": 1, "paid": (day * 24 - 2) * 3_600_000_000, "due": day}}
-    kafka.send(table, 0, {"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": event}, {"id": 1})
-    with following(cluster, table, url, "--rejects=/dev/null") as follower:
-        assert "--timezone" in follower.failure()
-    with following(cluster, table, url, "--timezone=America/New_York") as follower:
-        follower.until(lambda: values(cluster, table))
-    assert values(cluster, table) == [["2026-04-01T02:00:00Z", "2026-04-01T04:00:00Z"]]
 
 
 def test_a_later_zone_moves_no_key(cluster: Cluster, postgres: Postgres) -> None:
@@ -57,30 +39,6 @@ def test_a_later_zone_moves_no_key(cluster: Cluster, postgres: Postgres) -> None
     pair.run("delete from $")
     with pair.follow() as follower:
         follower.until(lambda: not values(cluster, pair.name))
-
-
-def test_a_topic_with_decimal_commas_needs_the_option(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of("n", n="int64", amount="float64"))
-    url = kafka.create(table, 1)
-    for number, amount in enumerate(["12,50", "1.234"]):
-        kafka.send(table, 0, {"id": 1, "n": number, "amount": amount})
-    with following(cluster, table, url, "--rejects=/dev/null") as follower:
-        assert "--decimal-mark=comma" in follower.failure()
-    with following(cluster, table, url, "--decimal-mark=comma") as follower:
-        follower.until(lambda: values(cluster, table) == [[0, 12.5], [1, 1234]])
-
-
-def test_a_number_before_the_first_decimal_comma_is_not_misread(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of("n", n="int64", amount="float64"))
-    url = kafka.create(table, 1)
-    kafka.send(table, 0, {"id": 1, "n": 0, "amount": "1.234"})
-    with following(cluster, table, url) as follower:
-        eventually(lambda: values(cluster, table) or follower.process.poll() is not None)
-        kafka.send(table, 0, {"id": 1, "n": 1, "amount": "12,50"})
-        follower.failure()
-    assert [0, 1.234] not in values(cluster, table)
-    with following(cluster, table, url, "--decimal-mark=comma") as follower:
-        follower.until(lambda: sorted(values(cluster, table)) == [[0, 1234], [1, 12.5]])
 
 
 def test_the_text_for_null_applies_to_postgres(cluster: Cluster, postgres: Postgres) -> None:
@@ -169,51 +127,8 @@ def test_a_later_zone_leaves_texts_of_times_their_rows(cluster: Cluster, postgre
     assert not values(cluster, pair.name) and len(values(cluster, pair.name, 3)) == 2
 
 
-def test_stored_date_keys_outlast_their_record(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of("day", day="timestamp", n="int64"))
-    url = kafka.create(table, 1)
-    kafka.send(table, 0, {"id": 1, "day": "2026-03-01"})
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: values(cluster, table))
-    cluster.cli("follow", table, url, "--end")
-    kafka.send(table, 0, {"id": 1, "day": "2026-03-01", "n": 2})
-    with following(cluster, table, url, "--timezone=Europe/Paris") as follower:
-        follower.until(lambda: any(row[1] for row in values(cluster, table)))
-    assert values(cluster, table) == [["2026-03-01T00:00:00Z", 2]]
-
-
-def test_a_tombstone_reads_its_time_as_the_envelope_did(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of("at", at="timestamp"))
-    url = kafka.create(table, 1)
-    fields = [{"field": "at", "name": "org.apache.kafka.connect.data.Timestamp"}]
-    keys = [{"schema": {"fields": fields}, "payload": {"id": 1, "at": hour * 3_600_000}} for hour in (10, 11)]
-    for key in keys:
-        event = {"op": "c", "after": key["payload"]}
-        kafka.send(table, 0, {"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": event}, key)
-    with following(cluster, table, url, "--timezone=Europe/Berlin") as follower:
-        follower.until(lambda: len(values(cluster, table)) == 2)
-        kafka.send(table, 0, None, keys[0])
-        follower.until(lambda: len(values(cluster, table)) == 1)
-    assert values(cluster, table) == [["1970-01-01T10:00:00Z"]]
-
-
-@pytest.mark.parametrize("ends", [False, True])
-def test_a_topic_keeps_its_options_while_idle_or_ended(cluster: Cluster, kafka: Kafka, ends: bool) -> None:
-    table = create(cluster, schema_of(amount="float64"))
-    url = kafka.create(table, 1)
-    with following(cluster, table, url, "--decimal-mark=comma") as follower:
-        follower.await_following()
-    if ends:
-        cluster.cli("follow", table, url, "--end")
-    kafka.send(table, 0, {"id": 1, "amount": "1.234"})
-    with following(cluster, table, url) as follower:
-        follower.until(lambda: values(cluster, table))
-    assert values(cluster, table) == [[1234]]
-    assert "ended:" not in cluster.cli("source", "list", table).stdout
-
-
-@pytest.mark.parametrize("ends", [False, True])
-def test_a_new_copy_keeps_the_zone(cluster: Cluster, postgres: Postgres, ends: bool) -> None:
+@pytest.mark.parametrize(("ends", "day"), [(False, "2026-02-28T23:00:00Z"), (True, "2026-03-01T00:00:00Z")])
+def test_a_new_copy_keeps_the_zone_until_the_end(cluster: Cluster, postgres: Postgres, ends: bool, day: str) -> None:
     pair = Pair(cluster, postgres, schema_of(day="timestamp"), "create table $ (id int primary key, day date)")
     pair.run("insert into $ values (1, '2026-03-01')")
     with pair.follow("--timezone=Europe/Berlin") as follower:
@@ -222,29 +137,7 @@ def test_a_new_copy_keeps_the_zone(cluster: Cluster, postgres: Postgres, ends: b
         cluster.cli("follow", pair.name, postgres.url, "--end")
     with pair.follow("--copy-again") as follower:
         assert catches_up(cluster, pair.name, follower)
-    assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z"]]
-
-
-def test_a_count_in_an_envelope_without_a_schema_is_a_wall_clock_time(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of(at="timestamp"))
-    url = kafka.create(table, 1)
-    kafka.send(table, 0, {"op": "c", "after": {"id": 1, "at": (20_544 * 24 + 10) * 3600 * 10**9}}, {"id": 1})
-    with following(cluster, table, url, "--epoch=ns", "--timezone=Europe/Berlin") as follower:
-        follower.until(lambda: values(cluster, table))
-        kafka.send(table, 0, {"op": "c", "after": {"id": 1, "at": 20_544_000}}, {"id": 1})
-        assert "within three years of 1970" in follower.failure()
-    assert values(cluster, table) == [["2026-04-01T08:00:00Z"]]
-
-
-def test_a_count_that_the_schema_calls_a_plain_number_is_an_instant(cluster: Cluster, kafka: Kafka) -> None:
-    table = create(cluster, schema_of(at="timestamp"))
-    url = kafka.create(table, 1)
-    schema = {"fields": [{"field": "after", "fields": [{"field": "at", "type": "int64"}]}]}
-    event = {"op": "c", "after": {"id": 1, "at": (20_544 * 24 + 10) * 3_600_000}}
-    kafka.send(table, 0, {"schema": schema, "payload": event}, {"id": 1})
-    with following(cluster, table, url, "--epoch=ms", "--timezone=Europe/Berlin") as follower:
-        follower.until(lambda: values(cluster, table))
-    assert values(cluster, table) == [["2026-04-01T10:00:00Z"]]
+    assert values(cluster, pair.name) == [[day]]
 
 
 def test_a_float_gains_no_digits(cluster: Cluster, postgres: Postgres) -> None:
@@ -267,19 +160,3 @@ def test_a_new_unique_index_doubles_no_row(cluster: Cluster, postgres: Postgres,
     with pair.follow() as follower:
         follower.until(lambda: [123, 5] in values(cluster, pair.name))
     assert values(cluster, pair.name) == [[123, 5]]
-
-
-def test_a_column_that_the_table_has_just_gained_rejects_nothing(
-    cluster: Cluster, kafka: Kafka, tmp_path: Path
-) -> None:
-    table, rejects = create(cluster, schema_of()), tmp_path / "rejects"
-    with following(cluster, table, kafka.create(table, 1), "--rejects", rejects) as follower:
-        for count in range(1, 5):  # A report that falls due first tells it of the column in time.
-            assert catches_up(cluster, table, follower)
-            names = [f"c{number}" for number in range(count)]
-            cluster.create_table(table, schema_of(**dict.fromkeys(names, "int64")))
-            kafka.send(table, 0, {"id": 1, **dict.fromkeys(names, 7)})
-            kafka.flush()
-            assert catches_up(cluster, table, follower)
-            assert values(cluster, table) == [[7] * count]
-    assert not rejects.read_text()

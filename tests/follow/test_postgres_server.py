@@ -73,6 +73,18 @@ def test_the_end_drops_or_names_the_slot_of_a_dropped_table(cluster: Cluster, se
     assert slots[1] in here.refusal("--end")
 
 
+def test_a_start_drops_the_stray_slots_of_its_feed_alone(cluster: Cluster, server: Postgres) -> None:
+    """The one of release 0.8.0 is named by the feed, and no table."""
+    pair, other = (migrated_unwatched(cluster, server, PLAIN, "") for _ in range(2))
+    for stray in (pair.slots()[0][:26] + table for table in ("", "_7")):
+        pair.run(f"create publication {stray} for table $")
+        pair.run(f"select pg_create_logical_replication_slot('{stray}', 'pgoutput')")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.check_one_slot()
+    other.check_one_slot()
+
+
 def test_a_copy_needs_no_spare_slot(cluster: Cluster, server: Postgres) -> None:
     pair, spare = Pair(cluster, server), "current_setting('max_replication_slots')::int - count(*)"
     with pair.follow() as follower, contextlib.ExitStack() as ending:
