@@ -14,6 +14,8 @@ def test_nodes_take_only_the_pieces_of_adopted_files(start_cluster: StartCluster
     files = [tmp_path / "adopted.csv", tmp_path / "other.csv"]
     for number, file in enumerate(files):
         file.write_text(f"k,id\n1,{number}\n")
+    cluster.await_healthy()
+    cluster.kill(3)  # So node 1, which survives, is in every majority that acknowledges the records.
     cluster.cli("load", table, *files)
 
     def piece(losses: str, file: Path | None = None) -> str:
@@ -29,8 +31,7 @@ def test_nodes_take_only_the_pieces_of_adopted_files(start_cluster: StartCluster
         return "stored" if answer.status == 200 else f"{answer.status} {answer.json()['reason']}"
 
     assert [piece("0"), *(piece("0", file) for file in files)] == ["stored"] * 3
-    cluster.await_healthy()
-    cluster.kill(2, 3)
+    cluster.kill(2)
     for node in (2, 3):
         cluster.wipe(node)
         cluster.start(node)
