@@ -17,7 +17,7 @@ Result<> check_level(const Release& program, Level level, std::string_view what)
   if (level >= program.oldest) return {};
   return fail(Code::conflict, kOtherLevel,
               "this program is too new: release {} works from level {} on, and {} is at level {}. Upgrade to the "
-              "releases in between first, and finish each upgrade",
+              "releases in between first and finish each upgrade, or stop every node before you start this one",
               program.name, program.oldest, what, level);
 }
 

@@ -4,6 +4,9 @@
 // some step, and a later time never gives an earlier step. The latest state has every step. The nodes' clocks are wrong
 // here, so tests/archive checks that a time gives the right step.
 
+#include <absl/strings/str_split.h>
+#include <absl/time/time.h>
+
 #include <nlohmann/json.hpp>
 
 #include "api/backup_protocol.h"
@@ -193,6 +196,21 @@ Result<> restore(Stage& target, ObjectStore& store, const archive::Image& image)
   return put("/catalog", encode(FinishRestore{.saved = image.catalog, .newest_term = newest_term, .run = 1}));
 }
 
+// The image of that time. Where the clocks disagreed, it is those of the two times that the refusal names instead.
+std::vector<Result<archive::Image>> images_around(ObjectStore& store, std::optional<std::int64_t> time_us) {
+  const Result<archive::Image> image = archive::find_image(store, time_us);
+  if (image || !time_us || image.error().reason != "undated") return {image};
+  const std::vector<std::string> parts = absl::StrSplit(image.error().detail, "--to ");
+  std::vector<Result<archive::Image>> ends;
+  for (const std::string& part : {parts.at(1), parts.at(2)}) {
+    absl::Time end;
+    EXPECT_TRUE(absl::ParseTime(absl::RFC3339_full, part.substr(0, part.find(',')), &end, nullptr)) << part;
+    EXPECT_EQ(absl::ToUnixMicros(end) <= *time_us, ends.empty());
+    ends.push_back(archive::find_image(store, absl::ToUnixMicros(end)));
+  }
+  return ends;
+}
+
 class History {
  public:
   History(std::uint64_t seed, bool loses_objects)
@@ -274,9 +292,10 @@ class History {
     }
     std::map<Epoch, archive::Image> images;
     for (const std::optional<std::int64_t> time_us : times_us) {
-      const Result<archive::Image> image = archive::find_image(store, time_us);
-      ASSERT_TRUE(image) << image.error().detail;
-      images[image->through] = *image;
+      for (const Result<archive::Image>& image : images_around(store, time_us)) {
+        ASSERT_TRUE(image) << image.error().detail;
+        images[image->through] = *image;
+      }
     }
     std::vector<std::size_t> reached(clients_.size());
     for (const auto& [epoch, image] : images) {
