@@ -53,8 +53,10 @@ def test_a_coarse_half_float_is_refused(cluster: Cluster, tmp_path: Path) -> Non
     pq.write_table(pa.table({"k": [1], "id": [1], "v": np.array([1234.56], "f2")}), file)
     assert "row 1, column v" in refusal(cluster, table, file)
     pq.write_table(pa.table({"k": [1, 1, 1], "id": [1, 2, 3], "v": np.array([0, 1.25, 1200], "f2")}), file)
+    assert "row 3, column v" in refusal(cluster, table, file)
+    pq.write_table(pa.table({"k": [1, 1], "id": [1, 2], "v": np.array([0, 1.25], "f2")}), file)
     load(cluster, table, file)
-    assert values(cluster, table) == [0, 1.25, 1200]
+    assert values(cluster, table) == [0, 1.25]
 
 
 def test_python_writes_back_each_float_that_it_has_read(cluster: Cluster) -> None:

@@ -1,8 +1,8 @@
-"""Files appear, grow, and are packed, moved, copied, overwritten and corrected at random, while rows are erased. One job
-loads their folder now and then, and is often cut at one of its requests.
+"""Files appear, grow, and are packed, moved, copied, overwritten and corrected at random, while rows are erased. One
+job loads their folder now and then, and is often cut at one of its requests.
 
-The model knows what each name has held. It says whether the job must succeed or be refused, and which rows the table has
-then. TALLYHOST_FILE_SEEDS=100-199 runs other seeds."""
+The model knows what each name has held. It says whether the job must succeed or be refused, and which rows the table
+has then. TALLYHOST_FILE_SEEDS=100-199 runs other seeds."""
 
 import gzip
 import itertools

@@ -27,6 +27,7 @@ def append(file: Path, text: str) -> None:
 
 def test_a_growing_export_gives_only_its_new_rows(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster, schema()), write(tmp_path / "till.csv", "")
+    assert SKIP in refusal(cluster, table, file)
     counts = []
     for more in ("", "k,item\n", "1,tea\n1,te", "a\n", "", "1,bun\n"):
         append(file, more)
@@ -80,7 +81,7 @@ def test_a_log_may_be_there_both_plain_and_packed(cluster: Cluster, tmp_path: Pa
 @pytest.mark.parametrize("steps", ["wlrrwl", "lrrl", "rwrwrwl", "rwl", "wrl", "rrl"])
 @pytest.mark.parametrize("is_dated", [True, False])
 def test_renamed_logs_keep_their_openings(cluster: Cluster, tmp_path: Path, steps: str, is_dated: bool) -> None:
-    """The steps write a sale, rotate the log, or load the folder. Under a fixed name, logs that open alike are refused."""
+    """The steps write a sale, rotate the log, or load the folder. Under a fixed name, such logs are refused."""
     table, log, written = create(cluster, schema()), write(tmp_path / "a.csv", OPENING), ["open"]
     for at, step in enumerate(steps):
         if step == "w":

@@ -1,4 +1,4 @@
-"""In a table with versions, a new column is filled without a new version, and no differing row is dropped in silence."""
+"""In a table with versions, a new column is filled without a new version, and no tie is dropped in silence."""
 
 from pathlib import Path
 

@@ -88,7 +88,6 @@ class CheckedFile {
   bool is_intact() const;
   const FileBytes& bytes() const { return bytes_; }
   TextSum text_sum() const { return packed_ ? end_.unpacked : sum_of(bytes_); }
-  bool can_send_all() const { return !passed_; }
   // Those that check_grown() or check_rest() has passed over.
   std::uint64_t passed_rows() const { return passed_ ? passed_->rows : 0; }
   TextSum passed_bytes() const { return passed_bytes_; }

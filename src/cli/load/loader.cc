@@ -264,7 +264,9 @@ Result<TableStanding> standing_of(Client& client, const RemoteTable& table) {
 }
 
 Sent load_files(Client& client, const RemoteTable& table, const Loading& loading, std::span<const std::string> paths) {
-  const auto files = check_all(client, table, loading.reading, paths, /*needs_all_rows=*/loading.choices.resend);
+  auto files = check_all(client, table, loading.reading, paths, /*needs_all_rows=*/loading.choices.resend);
+  if (!files && files.error().detail.ends_with("the input is empty"))
+    files.error().detail += "; if its writer may not have begun, give --last-line=skip";
   return files ? load_checked(client, table, loading, *files) : Sent{.outcome = std::unexpected(files.error())};
 }
 
