@@ -333,7 +333,8 @@ bool Writer::date(Segment& segment) {
   segment.is_undated.set(context_.env.level, is_undated);
   // A slow guess must not hide the dated times before it.
   if (is_undated) time_us = std::max(time_us, last_us + 1);
-  return std::exchange(is_undated_, is_undated) != false || is_undated;
+  const bool may_end_stretch = std::exchange(is_undated_, is_undated) != false && head_.growing;
+  return is_undated || may_end_stretch;
 }
 
 // An idle round leaves its point only in the head. The last one gets a segment of its own before any new command does,

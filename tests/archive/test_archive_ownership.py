@@ -302,7 +302,8 @@ def test_nodes_that_are_adopted_in_turn_keep_the_archive_going(start_cluster: St
     for node in source.ids:
         source.stop(node)
         tallyhost("folder", "adopt", source.data_dir(node), "--original-is-gone")
-        assert (mark := source.data_dir(node) / "adopted").exists()
+        mark = source.data_dir(node) / "adopted"
+        assert mark.exists()
         source.start(node)
         eventually(lambda mark=mark: not mark.exists(), "a meeting with a peer")
     source.insert("notes", [note(1)])

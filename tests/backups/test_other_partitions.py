@@ -77,8 +77,9 @@ class History:
         )
 
     def ask(self, cluster: Cluster, request: tuple[str, str, str, Any]) -> Any:
+        """A repeat names the lines of neither conflicts nor ties any more."""
         answer = keyed(cluster, *request)
-        return answer.json() if answer.status == 200 else (answer.status, answer.json()["reason"])
+        return answer.json() | {"tied": None} if answer.status == 200 else (answer.status, answer.json()["reason"])
 
     def go_on(self, cluster: Cluster) -> None:
         for _ in range(40):

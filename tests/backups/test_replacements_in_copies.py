@@ -116,7 +116,8 @@ def test_copies_that_race_swaps_hold_one_generation(start_cluster: StartCluster,
         replacing = pool.submit(keep_replacing)
         try:
             for number in range(4):
-                eventually(lambda seen=len(swapped): len(swapped) > seen or replacing.done(), "another swap")
+                seen = len(swapped)
+                eventually(lambda seen=seen: len(swapped) > seen or replacing.done(), "another swap")
                 least = swapped[-1]
                 source.cli("backup", backup := tmp_path / f"backup-{number}")
                 copies.append((range(least, swapped[-1] + 2), backup))
@@ -125,7 +126,10 @@ def test_copies_that_race_swaps_hold_one_generation(start_cluster: StartCluster,
         replacing.result()
     source.cli("archive", "stop")
     # A swap and the drop that follows it take some milliseconds.
-    copies += [(range(1, 3), archive, "--to", (swaps_at[1] + timedelta(milliseconds=ms)).isoformat()) for ms in (0, 2, 4, 7, 12, 25)]
+    copies += [
+        (range(1, 3), archive, "--to", (swaps_at[1] + timedelta(milliseconds=ms)).isoformat())
+        for ms in (0, 2, 4, 7, 12, 25)
+    ]
     for number, (generations, *copy) in enumerate(copies):
         target = restored(start_cluster, 4 + number % 2, *copy)
         assert whole_generation(target, tmp_path) in generations, copy

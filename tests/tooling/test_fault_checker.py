@@ -9,7 +9,8 @@ from faultrun.caller import census
 from faultrun.checker import judge
 from faultrun.labeller import labelling, rows_by_label
 from faultrun.ledger import LEDGER
-from faultrun.record import LABELLED, LABELS, PLAIN, VERSIONED, Exchange, Record, Request, time_text
+from faultrun.record import GENERATION_ROWS, LABELLED, LABELS, PLAIN, VERSIONED, Exchange, Record, Request, time_text
+from faultrun.replacer import generations
 from faultrun.steward import fresh, keyed, notes_schema
 from faultrun.updater import read_updated
 from faultrun.verdict import PROMISES
@@ -100,6 +101,10 @@ def fees(op, at, least, *rows):
     return dataclasses.replace(exchange, request=request, answer=json.dumps(answer))
 
 
+def generation(at, *numbers, rows=GENERATION_ROWS):
+    return answered(generations(), at, {"rows": [{"generation": number, "n": rows} for number in numbers]})
+
+
 def booking(op, at, counts, *rows):
     return answered(dataclasses.replace(insert(op, *rows), path=f"{LEDGER}/rows"), at, counts)
 
@@ -153,6 +158,10 @@ EVENTS += [{"event": "backup", "began": 4, "at": 5, "failure": None}, {"event": 
 PURGE = {"event": "purge", "began": 60, "at": 61, "failure": None, "before": ["log"], "after": []}
 SAMPLE = {"event": "metrics", "at": 60, "url": "node", "values": {"reuse_differences_total": 0}}
 EVENTS += [PURGE, SAMPLE]
+EVENTS += [
+    {"event": "replacement", "generation": number, "began": began, "at": began + 3, "failure": failure}
+    for number, began, failure in ((1, 0, None), (2, 10, None), (3, 20, "no answer"))
+]
 OLD_DEPLOY = Request("deploy", "d1", "PUT", "", "one", "d1")
 CORRECT = {
     "old deploy": answered(OLD_DEPLOY, 0, {}),
@@ -224,6 +233,10 @@ CORRECT = {
     "both columns": updated_rows(PLAIN, 82, a=7, b=8),
     "row with a version": update(VERSIONED, 80, {"inserted": 1}, version=1, mark=5),
     "newer version": NEWER,
+    "before a swap": generation(11, 1),
+    "after a swap": generation(14, 2),
+    "after an unanswered swap": generation(24, 3),
+    "restored generation": restored(generation(122, 1)),
     "older version": update(VERSIONED, 82, {"stale": 1}, version=2, b=8),
     "newer version again": again(NEWER, 83),
     "newest version": updated_rows(VERSIONED, 84, version=3, a=7),
@@ -260,6 +273,13 @@ DOCTORED = {
     "a changed value": ("P1", edited("last rows", rows=[A, {**C, "amount": 11}])),
     "a stale call": ("P2", edited("before it applies", **counted([A, B]))),
     "a stale read of rows": ("P2", {"read": listing(1, 20, A)}),
+    "two generations": ("swap", {"before a swap": generation(11, 1, 2)}),
+    "no generation": ("swap", {"before a swap": generation(11)}),
+    "half a generation": ("swap", {"after a swap": generation(14, 2, rows=1)}),
+    "a replaced generation": ("swap", {"after a swap": generation(14, 1)}),
+    "a swap that is undone": ("swap", {"undone": generation(25, 2)}),
+    "a generation from after the backup": ("swap", {"restored generation": restored(generation(122, 2))}),
+    "a tie that is none": ("versions", edited("older version", ties=1)),
     "a row ahead of its label": ("labels", {"during that write": labelled(87, None)}),
     "a label ahead of its write": ("labels", {"during that write": labelled(87, 3)}),
     "a row under two labels": ("labels", {"both": labelled(89, 2, 3)}),

@@ -11,6 +11,7 @@ from .check_labels import check_labels
 from .check_repeats import check_repeats
 from .check_rows import account_of, check_last_rows, check_reads, check_restore, check_writes
 from .check_stale import check_changes, check_late_drops, check_late_writes
+from .check_swaps import check_swaps
 from .check_updates import check_updates
 from .history import History, by_op
 from .meter import ALARMS, totals
@@ -59,6 +60,7 @@ def judge(record: Record) -> Verdict:
     check_late_drops(record, verdict)
     check_updates(record, verdict)
     check_labels(record, verdict)
+    check_swaps(record, verdict)
     check_repeats(record, verdict)
     check_restore(record, history, verdict)
     for purge in record.named("purge"):
@@ -160,7 +162,7 @@ def summary(record: Record) -> str:
         calls = [call for call in calls if not call.request.deadline_ms]  # Bursts are meant to fail.
         refused = sum(call.inconclusive() for call in calls)
         lines.append(f"one link cut at {cut['since']:.1f} s: {refused} of {len(calls)} calls failed")
-    for name in ("backup", "purge"):
+    for name in ("backup", "purge", "replacement"):
         lines.append(f"{name}: {counted(['failed' if each['failure'] else 'done' for each in record.named(name)])}")
     if healed := record.named("healed"):
         slowest = max(healed, key=lambda event: event["after_s"])

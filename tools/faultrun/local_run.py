@@ -1,6 +1,7 @@
 """The whole run on this machine: a cluster, the recorder, the nemesis and optional load."""
 
 import contextlib
+import functools
 import os
 import subprocess
 import threading
@@ -12,9 +13,10 @@ from pathlib import Path
 from .client import Client
 from .local_cluster import LocalCluster
 from .nemesis import Nemesis
-from .operator_jobs import Operator
+from .operator_jobs import Operator, command
 from .record import RecordWriter
 from .recorder import Recorder, SetupError, Workload
+from .replacer import Replacer
 
 
 @dataclass(frozen=True)
@@ -48,17 +50,23 @@ class LocalRun:
                 raise SetupError(f"the new cluster is not well: {cluster.ailment()}")
             recorder.prepare()
             operator = Operator(self.build / "bin/tallyhost", self.folder, cluster, client)
+            replacer = Replacer(functools.partial(command, self.build / "bin/tallyhost", cluster), self.folder, client)
+            if failure := replacer.prepare():
+                raise SetupError(f"the first replacement failed: {failure}")
+            jobs = (operator.work, replacer.work, replacer.watch)
             stopping = threading.Event()
-            pool = stack.enter_context(ThreadPoolExecutor(1))
+            pool = stack.enter_context(ThreadPoolExecutor(len(jobs)))
             stack.callback(stopping.set)
             stack.callback(client.out_of_patience.set)
             with self._background_load(cluster) if self.load else contextlib.nullcontext():
                 recorder.start()
-                operating = pool.submit(operator.work, stopping)
+                operating = [pool.submit(job, stopping) for job in jobs]
                 nemesis.run(self.seconds)
             stopping.set()
             recorder.finish()
-            operating.result()
+            for job in operating:
+                job.result()
+            replacer.finish()
             if not operator.finish():
                 return
             running.close()  # The new cluster takes its addresses.

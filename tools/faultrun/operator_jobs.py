@@ -17,6 +17,7 @@ from .client import Client
 from .ledger import LEDGER, question
 from .local_cluster import LocalCluster
 from .record import Request
+from .replacer import generations
 from .steward import ATTEMPTS, NOTES, fresh, keyed
 from .updater import too_old
 from .writer import TABLE, read_rows
@@ -83,6 +84,7 @@ class Operator:
         requests = [read_rows(account, TABLE) for account in accounts]
         requests += [read_rows(account, LEDGER) for account in ledger_accounts]
         requests += [too_old(account) for account in accounts]
+        requests.append(generations())
         draw = random.Random()
         requests += [question(secrets.token_hex(), ledger_accounts, draw) for _ in range(RESTORED_CALLS)]
         for request in [] if failure else requests:

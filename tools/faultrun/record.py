@@ -19,6 +19,7 @@ CHANGE_DEADLINE_S = 20  # The default of catalog_change_deadline.
 VERSIONED, PLAIN = "/v1/tables/faultrun_versioned", "/v1/tables/faultrun_updated"
 OPTIONAL_COLUMNS = ("a", "b", "c", "d")  # Of those two tables.
 LABELS, LABELLED = "/v1/tables/faultrun_labels", "/v1/tables/faultrun_labelled"
+GENERATION_ROWS = 500  # Of the table that is replaced.
 EPOCH = datetime.datetime.fromtimestamp(0, datetime.UTC)
 MICROSECOND = datetime.timedelta(microseconds=1)
 

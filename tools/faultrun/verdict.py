@@ -17,6 +17,7 @@ PROMISES = {
     "slices": "a call over any window of the ledger is exact and fresh",
     "key lists": "so is one with a list of keys",
     "labels": "a tally by a reference table is fresh, and has no row without the label that came before it",
+    "swap": "a call or a restore sees one generation of a replaced table whole, and no outdated one",
     "large answer": "an answer that is stored in pieces is whole, and of one run",
     "expiry": "no row expires by a retention that has been replaced",
     "restore": "a restored cluster has all that was acknowledged before its backup, and answers exactly",
@@ -39,7 +40,7 @@ PROMISES = {
     "progress": "no node crashes, and all serve again when the faults end",
 }
 # A run may have no case of these: they need a certain fault, a rare draw of a client, or an operator.
-BY_CHANCE = {"large answer", "expiry", "restore", "erased", "purge", "overload", "detour", "P3 expiry"}
+BY_CHANCE = {"large answer", "expiry", "restore", "erased", "purge", "swap", "overload", "detour", "P3 expiry"}
 SHOWN_VIOLATIONS = 5
 
 
