@@ -216,3 +216,28 @@ def test_only_a_mirror_stops_when_its_topic_gains_partitions(
         assert "has grown from 1 to 2 partitions" in follower.failure()
     assert topic.steps() == [1]
     assert topic.read("--skip-lost") == [1, 2, 3]
+
+
+def test_only_a_bare_tombstone_beside_versions_takes_the_right_to_read(cluster: Cluster, broker: Broker) -> None:
+    cluster.cli("principal", "put", "writer", "--write", "*")
+    token = ("--token", cluster.cli("token", "create", "writer").stdout.strip())
+    mirror, versions = Topic(cluster, broker, MOVING), Topic(cluster, broker, VERSIONS)
+    mirror.log.add(TRUNCATION)
+    for topic in (mirror, versions):
+        topic.send(1, -1, None, 2)
+        assert topic.read(*token) == [2]
+    assert mirror.read(*token, "--copy-again") == [2]
+    versions.send(None)
+    assert "passes only if the table lacks its row" in versions.refusal(*token)
+
+
+def test_a_table_that_others_replace_gets_its_topic_again(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:
+    topic = Topic(cluster, broker, VERSIONS)
+    topic.send(2)
+    (file := tmp_path / "rows.csv").write_text("id,account,step\n1,7,1\n2,7,5\n")
+    with following(cluster, topic.table, topic.url) as follower:
+        follower.until(topic.steps)
+        cluster.cli("load", topic.table, "--replace", file)
+        assert "dropped or replaced" in follower.failure()
+    assert topic.steps() == [1, 5]
+    assert topic.read() == [2, 5]

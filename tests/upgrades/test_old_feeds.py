@@ -7,6 +7,7 @@ from typing import Any
 import pytest
 from broker import Broker
 from conftest import StartCluster
+from harness import eventually
 from servers import Follower, Postgres, following
 from test_kafka_history import broker
 from test_old_keys import upgrade
@@ -89,6 +90,20 @@ def test_an_old_topic_that_is_read_anew_doubles_no_row(
     old.follow_until(1, "visits", url, *OPTIONS, "--copy-again")
     assert len(old.rows("visits", 0)) == 1
     old.cli("follow", "visits", url, "--end")
+
+
+def test_an_old_topic_stops_after_a_rescue(start_cluster: StartCluster, broker: Broker, tmp_path: Path) -> None:
+    old, url = Upgraded(start_cluster, tmp_path), make_topic(broker, 1)
+    old.finish()
+    old.cli("backup", str(tmp_path / "backup"))
+    old.cluster = cluster = start_cluster(nodes=3, partitions=1)
+    old.token = cluster.token
+    old.cli("restore", str(tmp_path / "backup"))
+    old.cli("table", "purge", "visits")  # It waits for every replica.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", "--keep-tokens", check=False).returncode == 0)
+    assert "declared lost" in old.refusal("visits", url, *OPTIONS, "--keep-rows")
+    old.follow_until(1, "visits", url, *OPTIONS, "--keep-rows", "--skip-lost")
 
 
 @pytest.mark.parametrize("held", ["(1, 'yes'), (2, 'no')", "(1, 'yes'), (2, 'yes'), (2, 'Y')", "(1, 'yes'), (2, 'Y')"])
