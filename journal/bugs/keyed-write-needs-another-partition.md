@@ -1,6 +1,6 @@
 # A write with a key is refused while an unrelated partition is down
 
-**Status:** Open
+**Status:** A limit, which stays: two bodies under one key must meet in one group.
 
 **Found by:** the `storage` tester, at b4b186c.
 
@@ -24,6 +24,6 @@ The refusal is retryable and stores nothing.
 No scheme with fallbacks does better. Let the nodes of P be cut off from those of Q. In one history the key has just been used for a write to Q, which by the wish needed only Q's nodes. In another it has never been used.
 P's nodes have seen the same in both, and must refuse the write in the first and take it in the second.
 
-**Test:** `test_a_keyed_write_needs_only_the_partitions_of_its_rows`, which is expected to fail.
+**Test:** `test_a_write_whose_keys_partition_is_down_stores_nothing_and_may_be_repeated` checks what does hold.
 
 **Cost:** None.

@@ -2,8 +2,7 @@
 
 import itertools
 import random
-
-import pytest
+from concurrent.futures import ThreadPoolExecutor
 
 
 def schema(**columns):
@@ -11,8 +10,7 @@ def schema(**columns):
     return {"columns": listed, "partition_by": "key", "primary_key": ["key", "n"]}
 
 
-@pytest.mark.xfail(reason="a key is claimed in a partition of its own", raises=AssertionError, strict=False)
-def test_a_keyed_write_needs_only_the_partitions_of_its_rows(start_cluster):
+def test_a_write_whose_keys_partition_is_down_stores_nothing_and_may_be_repeated(start_cluster):
     def home(key):
         return replicas[cluster.retrying("GET", f"/v1/tables/t/rows?key={key}").ok()["partition"]]
 
@@ -27,9 +25,24 @@ def test_a_keyed_write_needs_only_the_partitions_of_its_rows(start_cluster):
     key = next(key for key in range(50) if not pair <= home(key))
     cluster.kill(*pair)
     cluster.insert("t", [{"key": key, "n": -1}])
-    for n in range(40):
+
+    def write(n):
         headers = {"Tallyhost-Deadline-Ms": "3000", "Idempotency-Key": f"write-{n}"}
-        cluster.request("POST", "/v1/tables/t/rows", [{"key": key, "n": n}], headers=headers).ok()
+        return cluster.request("POST", "/v1/tables/t/rows", [{"key": key, "n": n}], headers=headers)
+
+    def stored():
+        return {row["n"] for row in cluster.retrying("GET", f"/v1/tables/t/rows?key={key}").ok()["rows"]}
+
+    with ThreadPoolExecutor(40) as pool:
+        answers = dict(enumerate(pool.map(write, range(40))))
+    refused = {n for n, answer in answers.items() if answer.retryable}
+    assert 0 < len(refused) < 40
+    assert stored() == {-1, *answers} - refused
+    for node in pair:
+        cluster.start(node)
+    cluster.await_healthy()
+    assert all(write(n).ok() == {"inserted": 1, "duplicates": 0} for n in answers)
+    assert stored() == {-1, *answers}
 
 
 def test_a_small_update_ends_with_a_row_cache_smaller_than_a_blocks_texts(start_cluster):

@@ -4,6 +4,7 @@ import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -20,9 +21,9 @@ SCHEMA = {
 
 
 class Table:
-    def __init__(self, cluster: Cluster) -> None:
-        self.cluster = cluster
-        self.path = f"/v1/tables/{create(cluster, SCHEMA)}"
+    def __init__(self, cluster: Cluster, schema: dict[str, Any] = SCHEMA) -> None:
+        self.cluster, self.name = cluster, create(cluster, schema)
+        self.path = f"/v1/tables/{self.name}"
 
     def send(self, path: str, keys: Any, version: int = 1, node: int | None = None, **headers: str) -> Response:
         rows = [{"k": key, "version": version} for key in keys]
@@ -44,7 +45,7 @@ class Table:
         return answer
 
     def keys(self) -> list[int]:
-        sql = f"select k, count(*) as n from {self.path.rpartition('/')[2]} group by k order by k limit 1000"
+        sql = f"select k, count(*) as n from {self.name} group by k order by k limit 1000"
         return [row["k"] for row in self.cluster.retrying("POST", "/v1/query", {"sql": sql}).ok()["rows"]]
 
 
@@ -80,6 +81,33 @@ def test_a_delete_voids_the_stage_unless_it_is_refused(cluster: Cluster, by: str
     assert refusal(table.swap(stage)) == (409, "stage_gone")
     assert table.send("rows", [4]).ok()["inserted"] == 1
     assert table.keys() == [2, 4]
+
+
+def test_the_deletion_of_a_file_without_keys_voids_the_stage(cluster: Cluster, tmp_path: Path) -> None:
+    numbers = [{"name": name, "type": "int64"} for name in ("_row", "_digest")]
+    schema = {"columns": [*SCHEMA["columns"], *numbers], "partition_by": "k", "primary_key": ["k", "_row", "_digest"]}
+    table, file = Table(cluster, schema), tmp_path / "sales.csv"
+    file.write_text("k,version\n1,1\n2,1\n")
+    cluster.cli("load", table.name, file)
+    stage = table.begin()
+    table.send("rows", [1, 2], tallyhost_table_id=stage).ok()
+    cluster.cli("table", "delete", table.name, f"--source={file}")
+    assert refusal(table.swap(stage)) == (409, "stage_gone")
+    assert table.keys() == []
+
+
+def test_a_read_of_rows_follows_swaps(cluster: Cluster) -> None:
+    table = Table(cluster)
+    table.send("rows", [1]).ok()
+    with ThreadPoolExecutor() as pool:
+        swaps = pool.submit(lambda: [table.replace_with([1]) for _ in range(10)])
+
+        def read(node: int) -> None:
+            while not swaps.done():
+                assert len(cluster.request("GET", f"{table.path}/rows?key=1", node=node).ok()["rows"]) == 1
+
+        list(pool.map(read, cluster.ids))
+        swaps.result()
 
 
 def test_deleted_versions_and_keys_outlast_swaps(cluster: Cluster) -> None:
