@@ -101,7 +101,7 @@ Result<> rename(const SourceOptions& options) {
   }
   const load::Renaming renaming = TH_TRY(load::plan_renaming(TH_TRY(table.all_sources(client)), from, to, is_there));
   TH_TRY(table.change_sources(client, renaming.changes));
-  fmt::print("{}: {} renamed{}\n", options.table, renaming.renamed,
+  fmt::print("{}: {} renamed to {}{}\n", options.table, renaming.renamed, printable(to),
              renaming.left > 0 ? fmt::format(", {} left as their files have not moved", renaming.left) : "");
   return {};
 }
@@ -153,7 +153,7 @@ void add_source_command(CLI::App& app) {
   moving.add_option("FROM", options->from, "A source, or a folder with a slash at its end")
       ->required()
       ->check(not_empty());
-  moving.add_option("TO", options->to, "The file's new path or --source, or the new folder")
+  moving.add_option("TO", options->to, "The new path or folder; without a slash or such a file, a --source name")
       ->required()
       ->check(not_empty());
   named("open", "Say that all files are adopted, so that a closed table takes new ones", open);

@@ -75,6 +75,12 @@ def test_the_user_may_say_that_no_old_file_comes_again(upgraded: Cluster, tmp_pa
     assert load(upgraded, "later", tmp_path / "a.csv") == (3, 0)
 
 
+def test_a_replacement_needs_no_adoption(upgraded: Cluster, tmp_path: Path) -> None:
+    assert load(upgraded, "tills", write(tmp_path / "a.csv", TILL_A), "--replace") == (3, 0)
+    assert load(upgraded, "tills", tmp_path / "a.csv", write(tmp_path / "b.csv", "k,item\n1,pie\n")) == (1, 3)
+    assert items(upgraded, "tills") == ["coffee", "coffee", "pie", "tea"]
+
+
 def test_a_table_with_a_key_adopts_a_file_only_as_it_was_read(upgraded: Cluster, tmp_path: Path) -> None:
     def refused_adoption(*arguments: object) -> str:
         done = upgraded.cli("source", "adopt", "keyed", *arguments, check=False)
