@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import PATIENCE_S, TALLYHOST, eventually
+from harness import PATIENCE_S, TALLYHOST, eventually, tallyhost
 from relay import relay
 from stages import ROWS, Table, rows_of
 
@@ -137,3 +137,22 @@ def test_a_fault_at_any_step_leaves_one_generation_and_every_write(
                 break
     assert run.status == 0
     assert run.requests[-1].endswith("/swap")
+
+
+def test_a_load_that_is_held_up_keeps_its_stage(start_cluster: StartCluster, tmp_path: Path) -> None:
+    table = Table(start_cluster(limits={"stage_lease": "3s"}))
+    (tmp_path / "rows.csv").write_text("id,generation\n1,1\n")
+    tries = []
+
+    def admit(_: str, path: str, __: bytes) -> bool:
+        """Hangs up on the rows for two leases."""
+        if "/rows" in path:
+            tries.append(time.monotonic())
+            if tries[-1] <= tries[0] + 6:
+                raise ConnectionAbortedError
+        return True
+
+    with relay(table.cluster, admit) as url:
+        tallyhost("load", table.name, "--replace", tmp_path / "rows.csv", "--url", url, "--token", table.cluster.token)
+    assert tries[-1] > tries[0] + 6
+    assert table.counts() == {1: 1}
