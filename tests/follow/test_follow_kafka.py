@@ -217,6 +217,9 @@ def test_a_crash_within_a_batch_leaves_no_moved_row_twice(
     server.send(table, 0, as_object((4, goal, 1)))
     server.flush()
     cluster.resume(away)
+    with following(cluster, table, url, FULL) as follower:
+        assert f"offset {3 - lanes} of partition {lanes - 1}" in follower.failure()
+    assert read(free)["rows"] == []  # Row 2 has left, and its insert is not applied again.
     with following(cluster, table, url, FULL, "--rejects=/dev/null") as follower:
         follower.until(lambda: stored(cluster, table) == [(1, goal, 2), (2, goal, 2), (3, goal, 2), (4, goal, 1)])
 

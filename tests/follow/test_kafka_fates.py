@@ -13,7 +13,6 @@ from typing import Any
 import pytest
 from broker import Broker
 from conftest import StartCluster
-from exports import table_rows
 from harness import Cluster, eventually
 from relay import relay
 from servers import Follower, catches_up, following
@@ -119,7 +118,11 @@ class Ambush:
 
 
 def rows_of(cluster: Cluster, table: str) -> set[tuple[Any, ...]]:
-    return set(table_rows(cluster, table))
+    """One call, which unlike an export goes on through a swap."""
+    query = f"select id, account, step, note, count(*) as copies from {table} group by id, account, step, note"
+    rows = cluster.retrying("POST", "/v1/query", {"sql": query}).ok()["rows"]
+    assert all(row.pop("copies") == 1 for row in rows)
+    return {tuple(row.values()) for row in rows}
 
 
 def take_over(follower: Follower) -> None:
