@@ -57,6 +57,7 @@ Result<> await_service(LocalCluster& cluster) {
   const auto deadline = Clock::now() + kUpPatience;
   TH_TRY(await_formation(cluster, deadline));
   const std::vector<ClusterFile::Node>& nodes = cluster.file().nodes;
+  // A node takes no other token while the catalog has no leader, and then its problems matter most.
   const std::string token = monitoring_token(TH_TRY(read_secret_file(cluster.secret_file())));
   Client client = TH_TRY(Client::open({.dir = cluster.dir(), .token = token}));
   std::optional<Clock::time_point> led_at;
@@ -71,6 +72,12 @@ Result<> await_service(LocalCluster& cluster) {
     if (waited > kReadyPatience || (ready && (view.displaced == 0 || waited > kBalancePatience))) return {};
     return fail(Code::unavailable, "not_ready", "some nodes are still catching up");
   });
+}
+
+Result<> check_token(const LocalCluster& cluster) {
+  Client client = TH_TRY(Client::open({.dir = cluster.dir()}));
+  std::ignore = TH_TRY(view_cluster(client, kRequestPatience));
+  return {};
 }
 
 Result<> leave_archive_to_original(const LocalCluster& cluster) {
@@ -89,7 +96,9 @@ Result<> up(const std::string& dir, const LocalRequest& request) {
   std::vector<NodeId> ids;
   for (const auto& node : cluster.file().nodes) ids.push_back(node.id);
   const std::vector<ClusterFile::Node> started = TH_TRY(cluster.start(ids));
-  if (const Result<> serving = await_service(cluster); !serving) {
+  Result<> serving = await_service(cluster);
+  if (serving) serving = check_token(cluster);
+  if (!serving) {
     if (serving.error().code == Code::unauthenticated && cluster.formed()) {
       return fail(Code::unauthenticated, "token",
                   "the nodes are running, but refuse the token in {}; put a valid one there",
