@@ -107,7 +107,8 @@ inline std::unexpected<Error> no_such_table(std::string_view name) {
 }
 
 inline std::unexpected<Error> dropped_table(std::string_view name) {
-  return fail(Code::not_found, "unknown_table", "table {} has been dropped since its schema was read", name);
+  return fail(Code::not_found, "unknown_table",
+              "table {} has been dropped or replaced since its schema was read; start again", name);
 }
 
 }  // namespace th
