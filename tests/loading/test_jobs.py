@@ -75,7 +75,15 @@ def test_a_log_may_be_there_both_plain_and_packed(cluster: Cluster, tmp_path: Pa
     append(log, "1,bun\n")
     assert [load(cluster, table, tmp_path) for _ in range(2)] == [(1, 6), (0, 7)]
     packed.write_bytes(gzip.compress(b"k,item\n1,pie\n"))
-    assert "has another text" in refusal(cluster, table, tmp_path) and count(cluster, table) == 4
+    assert "has other rows" in refusal(cluster, table, tmp_path) and count(cluster, table) == 4
+
+
+def test_two_links_to_one_file_give_no_other_folder_values(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster, schema()), write(tmp_path / "a.csv", "item\ntea\n")
+    for key in (1, 2):
+        (tmp_path / f"in/k={key}").mkdir(parents=True)
+        (tmp_path / f"in/k={key}/a.csv").symlink_to(file)
+    assert "has other rows" in refusal(cluster, table, tmp_path / "in", "--folders=columns")
 
 
 @pytest.mark.parametrize("steps", ["wlrrwl", "lrrl", "rwrwrwl", "rwl", "wrl", "rrl"])

@@ -31,9 +31,12 @@ Result<std::map<std::string, const NamedFile*>> longest_by_name(std::span<const 
   }
   for (const NamedFile& named : files) {
     const CheckedFile& other = longest.at(named.name)->file;
-    if (&other == &named.file || named.file.rows() == 0 || TH_TRY(has_text_of(other, named.file))) continue;
+    if (&other == &named.file || named.file.rows() == 0) continue;
+    const bool reads_folders = Query(other.options())["folders"] == "columns";
+    const bool has_same_folders = !reads_folders || folder_values(other.path()) == folder_values(named.file.path());
+    if (has_same_folders && TH_TRY(has_text_of(other, named.file))) continue;
     return refuse_file(named.file.path(),
-                       fmt::format("it is the source {}, like {}, but has another text. Give one of them another name",
+                       fmt::format("it is the source {}, like {}, but has other rows. Give one of them another name",
                                    shell_word(named.name), other.path()));
   }
   return longest;
