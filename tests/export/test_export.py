@@ -214,17 +214,7 @@ def test_an_object_in_s3_is_a_source(cluster: Cluster, s3: ObjectServer, whole: 
     assert load(cluster, table, f"{place}/tills/a b+c.csv") == (3, 0)
     assert load(cluster, table, f"{place}/tills") == (4500, 3)
     assert "none.csv" in cluster.cli("load", table, f"{place}/none.csv", check=False).stderr
-    assert "--live-files" in cluster.cli("load", table, f"{place}/lake", check=False).stderr
-
-
-def test_live_files_in_s3_lose_no_partition_value(cluster: Cluster, s3: ObjectServer, tmp_path: Path) -> None:
-    table, place, flags = create_with(cluster, v="string"), s3.place(), ("--live-files", "--folders=columns")
-    duckdb.sql(f"copy (select 1 k, 1 id) to '{tmp_path}/a.parquet'")
-    objects = {f"{folder}/a.parquet": (tmp_path / "a.parquet").read_bytes() for folder in ("Xq", "v=DE")}
-    put_objects(s3, place, objects | {f"_delta_log/{0:020}.json": b'{"metaData": {"partitionColumns": ["v"]}}'})
-    assert "partition values" in refusal(cluster, table, f"{place}/Xq", *flags)
-    cluster.cli("load", table, f"{place}/v=DE", *flags)
-    assert values(cluster, table) == ["DE"]
+    assert "Delta table" in refusal(cluster, table, f"{place}/lake/a.parquet", "--live-files")
 
 
 def test_the_manuals_example(cluster: Cluster, tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from feeds import MOVING, NUMBERED, as_object, stored
-from folders import append, await_a_look, put, text_of
+from folders import append, await_a_look, link, put, text_of
 from harness import Cluster, eventually
 from servers import catches_up, following
 from small_tables import create
@@ -232,3 +232,22 @@ def test_a_renamed_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_pa
     with following(cluster, table, tmp_path, "--timezone=+02:00") as follower:
         assert "loaded with no options" in follower.failure()
     assert len(stored(cluster, table)) == 1
+
+
+def test_a_row_that_ties_with_the_stored_version_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, {**MOVING, "columns": [*MOVING["columns"], NOTE], "version_by": "step"})
+    with following(cluster, table, tmp_path) as follower:
+        for note in "ab":
+            put(tmp_path / f"{note}.csv", f"id,account,step,note\n1,1,1,{note}\n")
+            await_a_look(cluster, table, follower)
+        assert follower.said().count("but other values") == 1
+
+
+def test_one_file_under_two_values_is_refused(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, {**MOVING, "columns": [*MOVING["columns"], NOTE]})
+    for note in "ab":
+        (tmp_path / f"note={note}").mkdir()
+    link(tmp_path / "note=b/log.csv", put(tmp_path / "note=a/log.csv", text_of(OLD)))
+    with following(cluster, table, tmp_path, "--folders=columns") as follower:
+        assert "are one file" in follower.failure()
+    assert stored(cluster, table) == []

@@ -10,6 +10,7 @@
 #include "cli/follow/late_file.h"
 #include "cli/load/delta_mirror.h"
 #include "cli/load/lake_tables.h"
+#include "cli/load/progress.h"
 #include "cli/printing.h"
 
 namespace th::follow {
@@ -126,7 +127,7 @@ class Folder {
     if (load::find_delta_root({&follower_.name(), 1}))
       return fail(Code::bad_request, "lake_table", "{} has become a Delta table. To mirror it, run this command again",
                   follower_.name());
-    FolderScan found = TH_TRY(FolderScan::take(follower_.options().place, linked_));
+    FolderScan found = TH_TRY(FolderScan::take(follower_.options().place, linked_, reading_.file.folders == "columns"));
     if (!found.is_settled) return false;
     for (const std::string& path : found.left_out) {
       if (!left_out_.contains(path)) fmt::print(stderr, "{}: it is left out for its extension\n", printable(path));
@@ -254,7 +255,9 @@ class Folder {
     FeedState state = state_;
     for (std::size_t at = 0; at < files.size(); ++at)
       TH_TRY(note_rows(follower_, files[at].file, opened[at].passed_rows, state));
-    TH_TRY(loader_.send(opened).outcome);
+    const load::Sent sent = loader_.send(opened);
+    TH_TRY(sent.outcome);
+    if (const Result<> tied = check_ties(sent.totals); !tied) load::print_note(printable(tied.error().detail));
     state_ = std::move(state);
     for (std::size_t at = 0; at < files.size(); ++at) note_sent(*batch[at], files[at].file);
     return {};

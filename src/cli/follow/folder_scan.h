@@ -15,8 +15,10 @@ struct FoundFile {
 };
 
 struct FolderScan {
-  // `remembered` are files elsewhere, by their whole paths. Each is also sought packed.
-  static Result<FolderScan> take(const std::string& folder, const std::vector<std::string>& remembered);
+  // `remembered` are files elsewhere, by their whole paths. Each is also sought packed. `names_columns` says that
+  // folders give values to rows.
+  static Result<FolderScan> take(const std::string& folder, const std::vector<std::string>& remembered,
+                                 bool names_columns);
 
   std::map<std::string, FoundFile> files;  // By their whole paths without links, so that each is there once.
   std::set<std::string> left_out;          // For their extensions.
