@@ -44,6 +44,7 @@ TEST(Query, HostsRankOnlyWhereTheirOrderIsTheStatements) {
   };
   EXPECT_THAT(plan_of("order by count(*) desc, g limit 5 offset 2").ranks, ElementsAre(abi::Rank{7}));
   EXPECT_EQ(plan_of("order by min(f) limit 5").orderings.at(0).keep, 5);
+  EXPECT_EQ(plan_of("order by avg(f)::float8 limit 5").orderings.at(0).formula, abi::Formula::ratio);
   for (const char* rest :
        {"order by count(*) desc, g desc limit 5", "order by sum(f) desc limit 5", "order by min(f) nulls first limit 5",
         "order by sum(a) / count(f) limit 5", "having sum(f) > 1 order by count(*) limit 5"}) {
@@ -58,13 +59,15 @@ TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
   EXPECT_EQ(answer_to("select count(*) as n from t where a * 2 > 0 and abs(g) < 9"), R"({"rows":[{"n":2}]})");
 }
 
-TEST(Query, AHostOfTheFirstLevelIsSentNoNegativeZero) {
-  ASSERT_EQ(test_catalog().level, 1);
-  const auto function_with = [](const std::string& zero) {
-    return prepared("select min(coalesce(c, " + zero + ")) from t").plan.args;
+TEST(Query, QuotientsAreExactOnlyOnceNoOldHostIsLeftAndThenHaveOtherSlices) {
+  const auto at = [](Level level) {
+    return prepare_sql("select min(round(f * 0.46 / 2, 2)) as m from t where f = 2.5 or g = 7", level).value();
   };
-  for (const char* zero : {"-0e0", "'-0.0'::float8", "-1 * 0e0", "round(-0.2e0)"})
-    EXPECT_EQ(function_with(zero), function_with("0e0")) << zero;
+  EXPECT_EQ(answer(*at(2).program, at(2).plan), R"({"rows":[{"m":0.57}]})");
+  EXPECT_EQ(answer(*at(3).program, at(3).plan), R"({"rows":[{"m":0.58}]})");
+  EXPECT_NE(at(2).version.native, at(3).version.native);
+  const RowPlan earlier = decode<RowPlan>(at(2).plan.args).value();
+  for (const Term& term : earlier.terms) EXPECT_LE(term.type.kind, Kind::unknown);
 }
 
 TEST(Query, RowsWithoutEndMeetACap) {
@@ -87,7 +90,7 @@ TEST(Query, ADamagedPlanIsRefusedOrRunsSafely) {
   };
   const Bytes whole = prepared(
                           "select coalesce(b, 'x'), date_trunc('month', e), sum(c), count(distinct round(f, 1)) from t "
-                          "where b like 'a%' or a % g in (1, 2) group by 1, 2")
+                          "where b like 'a%' or a % g in (1, 2) or (a / g + 1)::int8 > f / 3 group by 1, 2")
                           .plan.args;
   int refused = 0;
   for (std::size_t at = 0; at < whole.size(); ++at) {

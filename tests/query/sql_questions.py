@@ -74,6 +74,9 @@ def is_same(ours: Any, theirs: Any) -> bool:
     if isinstance(theirs, float):
         if not math.isfinite(theirs):
             return ours is None
+        # A rounded quotient is exact here, and a float there. test_exact_quotients.py has those whose values differ.
+        if type(ours) is int:
+            return ours == theirs
         return isinstance(ours, Decimal) and math.isclose(ours, theirs, rel_tol=1e-11, abs_tol=1e-9)
     if isinstance(theirs, datetime.datetime):
         return isinstance(ours, str) and datetime.datetime.fromisoformat(ours).replace(tzinfo=None) == theirs
