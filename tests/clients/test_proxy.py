@@ -1,6 +1,7 @@
 """The manual's set-up for nginx, taken from the manual."""
 
 import contextlib
+import json
 import re
 import subprocess
 from collections.abc import Iterator
@@ -102,12 +103,12 @@ def test_the_projects_clients_get_no_answer_for_a_decoded_path(payments: Cluster
             )
             with python.Client(url, payments.token) as client:
                 try:
-                    got[payee] = client.call(route, method="GET", deadline_ms=30000).json()
-                    assert int(done.stdout) == got[payee]
+                    body = client.call(route, method="GET", deadline_ms=30000).json()
+                    assert json.loads(done.stdout) == body
+                    got[payee] = body if isinstance(body, int) else body["reason"]
                 except python.Refused as refusal:
                     got[payee] = refusal.reason
-                    assert done.returncode == 1
-                    assert ("proxy has changed the path" in done.stderr) == (refusal.reason == "path_changed")
+                    assert done.returncode == 1 and "proxy has changed the path" in done.stderr
         return got
 
     with nginx(payments, tmp_path) as url:

@@ -50,8 +50,9 @@ bundle_toolchain() {
   stamp=$({ xargs dpkg-query -W <tools/packages/debian.txt && cat tools/dev/bundle.sh; } | sha256sum)
   [[ $(cat "$to/stamp" 2>/dev/null) != "$stamp" ]] || return 0
   rm -rf "$to"
-  copy_programs "$to" "$llvm/bin/clang" "$llvm/bin/lld"
+  copy_programs "$to" "$llvm/bin/"{clang,clang-query,lld}
   for name in clang-19 clang++-19; do ln -s clang "$to/bin/$name"; done
+  ln -s clang-query "$to/bin/clang-query-19"
   for name in ld.lld ld.lld-19 wasm-ld wasm-ld-19; do ln -s lld "$to/bin/$name"; done
 
   mkdir -p "$to/lib/clang/19/"{include,lib} "$to/include/simde" "$to/sysroot/"{include,lib}
@@ -63,7 +64,7 @@ bundle_toolchain() {
   cp -rL /usr/include/wasm32-wasi "$to/sysroot/include/"
   cp -rL /usr/lib/wasm32-wasi "$to/sysroot/lib/"
   echo '--sysroot=<CFGDIR>/../sysroot' >"$to/bin/wasm32-unknown-wasi.cfg"
-  copy_notices "$to" "$llvm/bin/"{clang,lld} /usr/include/simde/hedley.h /usr/lib/wasm32-wasi/libc{,++}.a
+  copy_notices "$to" "$llvm/bin/"{clang,clang-query,lld} /usr/include/simde/hedley.h /usr/lib/wasm32-wasi/libc{,++}.a
   echo "$stamp" >"$to/stamp"
 }
 

@@ -245,4 +245,13 @@ T own(const Cell& cell) {
 }
 
 }  // namespace detail
+
+// A cast that keeps its number, or ends the call.
+template <detail::Number T, detail::Number Given>
+constexpr T exact_cast(Given value) {
+  if (!detail::fits<T>(value))
+    fail("exact_cast() got a number that does not fit its type; a long has 32 bits here", abi::Failure::overflow);
+  return static_cast<T>(value);
+}
+
 }  // namespace tallyhost

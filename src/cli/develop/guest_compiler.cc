@@ -8,9 +8,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <ranges>
 
 #include "base/codec.h"
+#include "cli/develop/narrow_longs.h"
 #include "os/disk/local_files.h"
 #include "os/disk/posix_files.h"
 #include "os/process/child_process.h"
@@ -42,9 +44,13 @@ Result<> write_scratch(const fs::path& file, std::string_view content) {
   return {};
 }
 
+std::unexpected<Error> not_compiled() {
+  return fail(Code::bad_request, "compile_failed", "the service did not compile");
+}
+
 Result<> execute(Words command, ChildOptions options = {}) {
   const int status = await_child(TH_TRY(start_child(std::move(command), std::move(options))));
-  if (status != 0) return fail(Code::bad_request, "compile_failed", "the service did not compile");
+  if (status != 0) return not_compiled();
   return {};
 }
 
@@ -106,8 +112,10 @@ Result<GuestCompiler> GuestCompiler::open(const fs::path& sdk, const Words& sour
   GuestCompiler compiler;
   compiler.sdk_ = sdk;
   compiler.header_->file = scratch / "sdk.pch";
-  const fs::path bundled = sdk.parent_path() / "toolchain/bin/clang++-19";
-  compiler.program_ = fs::exists(bundled) ? bundled.string() : "clang++-19";
+  const fs::path bundled = sdk.parent_path() / "toolchain/bin";
+  const fs::path tools = fs::exists(bundled / "clang++-19") ? bundled : fs::path();
+  compiler.program_ = tools / "clang++-19";
+  compiler.query_program_ = tools / "clang-query-19";
 
   const Descriptor version = TH_TRY(create(scratch / "version"));
   TH_TRY(execute({compiler.program_, "--version"}, {.output = version.get()}));
@@ -136,7 +144,7 @@ Result<GuestCompiler::Outcome> GuestCompiler::run(const Words& arguments, const 
 // Nothing, if the files do not tell what the compiler would make.
 std::optional<BuildKey> GuestCompiler::key_of(const Words& files, const fs::path& folder) const {
   BuildKey key;
-  key.add(kRecipe).add(version_).add(absl::StrJoin(compile_flags_, "\n"));
+  key.add(kRecipe).add(narrow_long_queries()).add(version_).add(absl::StrJoin(compile_flags_, "\n"));
   for (const std::string& file : files) {
     const Result<std::string> text = read_local_file(file);
     if (!text || reads_more_than_its_text(*text)) return std::nullopt;
@@ -194,8 +202,28 @@ Result<std::optional<BuildKey>> GuestCompiler::compile(const fs::path& source, c
       TH_TRY(precompile_sdk());
       header = {"-include-pch", header_->file};
     }
-    return run(input + header + Words{"-c"}, output);
+    auto found = std::async(std::launch::async, [&] { return find_narrow_longs(source, header, output); });
+    Outcome compiled = TH_TRY(run(input + header + Words{"-c"}, output));
+    const std::string errors = TH_TRY(found.get());
+    if (errors.empty()) return compiled;
+    show(errors);
+    return not_compiled();
   });
+}
+
+Result<std::string> GuestCompiler::find_narrow_longs(const fs::path& source, const Words& header,
+                                                     const fs::path& output) const {
+  const fs::path script = beside(output, ".query");
+  TH_TRY(write_scratch(script, narrow_long_queries()));
+  const Words flags = Words{"-w", "-isystem", sdk_ / "include"} + compile_flags_ + source_flags_ + header;
+  const Descriptor matches = TH_TRY(create(beside(output, ".matches")));
+  const int status = await_child(TH_TRY(start_child(Words{query_program_, "-f", script, source, "--"} + flags,
+                                                    {.output = matches.get(), .errors = matches.get()})));
+  const std::string printed = TH_TRY(read_local_file(beside(output, ".matches")));
+  // It goes on after an error in the source, and may then miss a cast.
+  if (status != 0 || (printed != "0 matches.\n" && errors_of_queries(printed).empty()))
+    return fail(Code::internal, "check_failed", "{} could not check {}: {}", query_program_, source.string(), printed);
+  return errors_of_queries(printed);
 }
 
 Result<> GuestCompiler::link(const Words& objects, const fs::path& output) const {

@@ -50,6 +50,10 @@ class GuestCompiler {
                                                  const std::filesystem::path& output,
                                                  const std::function<Result<Outcome>()>& make) const;
 
+  // The errors of narrow_longs.h.
+  Result<std::string> find_narrow_longs(const std::filesystem::path& source, const Words& header,
+                                        const std::filesystem::path& output) const;
+
   struct Header {
     std::filesystem::path file;
     std::once_flag once;
@@ -59,6 +63,7 @@ class GuestCompiler {
   std::unique_ptr<Header> header_ = std::make_unique<Header>();
   std::filesystem::path sdk_;
   std::string program_;
+  std::string query_program_;
   std::string version_;
   Words compile_flags_;
   Words source_flags_;

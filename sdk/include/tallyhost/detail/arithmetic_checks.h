@@ -25,7 +25,21 @@ struct CheckedPlace {
 struct CheckedType {
   std::uint16_t kind;
   std::uint16_t shape;  // Twice the logarithm of its bits, plus one if it is signed.
+
   std::uint32_t bits() const { return 1U << (shape >> 1); }
+  bool is_signed() const { return (shape & 1) != 0; }
+  // Of an unsigned type. Its name follows, as in "'size_t' (aka 'unsigned long')" or "'unsigned int'".
+  [[gnu::always_inline]] bool is_long() const {
+    if (bits() != 32) return false;
+    const char* const name = reinterpret_cast<const char*>(this + 1);
+    const std::size_t size = __builtin_strlen(name);
+    return name[size - (name[size - 1] == ')' ? 3 : 2)] == 'g';
+  }
+};
+
+struct CheckedOperation {
+  CheckedPlace place;
+  const CheckedType* type;
 };
 
 struct CheckedConversion {
@@ -34,10 +48,15 @@ struct CheckedConversion {
   const CheckedType* to;
 };
 
-[[noreturn, gnu::noinline]] inline void fail_at(const CheckedPlace* place, const char* what,
-                                                abi::Failure failure = abi::Failure::overflow) {
-  fail(std::string(place->file != nullptr ? place->file : "") + ':' + std::to_string(place->line) + ": " + what,
-       failure);
+[[noreturn, gnu::noinline]] inline void fail_at_line(const char* file, std::uint32_t line, const char* what,
+                                                     abi::Failure failure) {
+  fail(std::string(file != nullptr ? file : "") + ':' + std::to_string(line) + ": " + what, failure);
+}
+
+// The compiler takes the data of a check for constant only if its address goes nowhere.
+[[noreturn, gnu::always_inline]] inline void fail_at(const CheckedPlace* place, const char* what,
+                                                     abi::Failure failure = abi::Failure::overflow) {
+  fail_at_line(place->file, place->line, what, failure);
 }
 
 template <Number Whole>
@@ -110,14 +129,33 @@ TH_HANDLER(float_cast_overflow_abort)(const tallyhost::detail::CheckedPlace* pla
 TH_HANDLER(out_of_bounds_abort)(const tallyhost::detail::CheckedPlace* place, std::uintptr_t) {
   tallyhost::detail::fail_at(place, "an index is outside its array", tallyhost::abi::Failure::trap);
 }
-// A value of up to 32 bits is given itself, and not by its address.
-TH_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what, std::uintptr_t from, std::uintptr_t) {
+
+// These are also called where unsigned numbers wrap, which is an error only in an unsigned long. They are inlined, so
+// that nothing is left of them for other types. A value of up to 32 bits is given itself, and not by its address.
+#define TH_INLINED_HANDLER(name) extern "C" [[gnu::always_inline, gnu::used]] inline void __ubsan_handle_##name
+#define TH_ADVICE "; a long has 32 bits here. Count in std::int64_t, and compute a hash in std::uint32_t"
+TH_INLINED_HANDLER(add_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t a, std::uintptr_t b) {
+  // `find() + 1` and `index + step`, with a negative step, wrap on every machine.
+  const bool goes_back = (a == SIZE_MAX && b == 1) || b > SIZE_MAX - UINT16_MAX;
+  if (what->type->is_long() && !goes_back)
+    tallyhost::detail::fail_at(&what->place, "a sum does not fit a size_t" TH_ADVICE);
+}
+TH_INLINED_HANDLER(mul_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t, std::uintptr_t) {
+  if (what->type->is_long()) tallyhost::detail::fail_at(&what->place, "a product does not fit a size_t" TH_ADVICE);
+}
+TH_INLINED_HANDLER(sub_overflow)(const tallyhost::detail::CheckedOperation*, std::uintptr_t, std::uintptr_t) {}
+TH_INLINED_HANDLER(negate_overflow)(const tallyhost::detail::CheckedOperation*, std::uintptr_t) {}
+TH_INLINED_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what, std::uintptr_t from,
+                                        std::uintptr_t) {
+  if (!what->from->is_signed() && !what->to->is_signed() && !what->to->is_long()) return;
   // Bytes go between char and int with either sign, as in `c = std::toupper(c)`, and lose nothing.
   const auto value = static_cast<std::int32_t>(from);
   if (what->to->bits() == 8 && what->from->bits() == 32 && value >= INT8_MIN && value <= UINT8_MAX) return;
   tallyhost::detail::fail_at(&what->place,
                              "a number does not fit the type that it is converted to; a long has 32 bits here");
 }
+#undef TH_ADVICE
+#undef TH_INLINED_HANDLER
 #undef TH_ON_OVERFLOW
 #undef TH_HANDLER
 

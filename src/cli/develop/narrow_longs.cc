@@ -1,0 +1,53 @@
+#include "cli/develop/narrow_longs.h"
+
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+
+#include <set>
+
+namespace th::develop {
+namespace {
+
+// The name to which a match is bound is its message.
+constexpr std::string_view kQueries = R"query(
+set output diag
+set bind-root false
+let Size hasCanonicalType(asString("unsigned long"))
+let Long anyOf(Size, hasCanonicalType(asString("long")))
+let Signed64 hasCanonicalType(anyOf(asString("long long"), asString("__int128")))
+let Wide anyOf(Signed64, hasCanonicalType(anyOf(asString("unsigned long long"), asString("unsigned __int128"))))
+let Converts castExpr(hasCastKind("CK_IntegralCast"), hasSourceExpression(hasType(qualType(Wide))))
+let Cuts explicitCastExpr(hasType(qualType(Long)), anyOf(Converts, has(implicitCastExpr(Converts))))
+let Scans declRefExpr(to(functionDecl(isExternC(), matchesName("scanf$"))))
+let Signed ignoringParenImpCasts(expr(hasType(hasCanonicalType(isSignedInteger())), unless(integerLiteral())))
+let Mixes binaryOperator(hasAnyOperatorName("+", "*"), hasEitherOperand(Signed))
+let MayWrap expr(hasType(qualType(Size)), anyOf(Mixes, binaryOperator(hasOperatorName("-")), unaryOperator(hasOperatorName("-"))))
+let Widens castExpr(hasType(qualType(Signed64)), has(expr(ignoringParens(MayWrap))))
+let Cut Cuts.bind("a long or size_t has 32 bits here, so this cast can cut its number; leave it out, write exact_cast<T>(x), or cast to std::uint32_t to keep the low bits")
+let Scan Scans.bind("scanf cuts a number that does not fit, and a long has 32 bits here; use std::from_chars or strtoll")
+let Widen Widens.bind("a size_t has 32 bits here, so a negative result would become about 4 billion; make its operands signed first, as with std::ssize(x)")
+match expr(anyOf(Cut, Scan, Widen), unless(isExpansionInSystemHeader()))
+)query";
+constexpr const char* kNoteEnd = "\" binds here";
+
+}  // namespace
+
+std::string_view narrow_long_queries() { return kQueries; }
+
+// Each use of a template is a match of its own.
+std::string errors_of_queries(const std::string& printed) {
+  std::string errors;
+  std::set<std::string> seen;
+  const std::vector<std::string> matches = absl::StrSplit(printed, "\nMatch #");
+  for (const std::string& match : matches) {
+    const std::size_t start = match.find("\n\n");
+    if (!match.contains(kNoteEnd) || start == std::string::npos) continue;
+    const std::size_t end = match.rfind('\n', match.size() - 2);
+    const std::string note = match.substr(start + 2, match.ends_with(".\n") ? end - start - 1 : std::string::npos);
+    const std::string error = absl::StrReplaceAll(note, {{"note: \"", "error: "}, {kNoteEnd, ""}});
+    if (seen.insert(error).second) errors += error;
+  }
+  return errors;
+}
+
+}  // namespace th::develop
