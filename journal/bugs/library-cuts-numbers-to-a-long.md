@@ -1,6 +1,6 @@
 # The library cut numbers to the 32 bits of a guest's `long`
 
-**Status:** Fixed in part. The rest is open.
+**Status:** Fixed
 
 **Found by:** the tester of the known issues.
 
@@ -10,11 +10,11 @@ call.
 **Cause:** The checks for 32 bits were deleted together with those that guessed at the meaning of a service.
 
 **Fix:** `strtol` and `strtoul` end the call, as does `value_or` of a `long` or `size_t` in a file that includes the SDK. What C++ cuts on
-every machine, as in `std::accumulate` from 0, stays. Open are a cast to `long`, unsigned arithmetic on `size_t`, and `sscanf` with `%ld`.
-The compiler has no check for casts, and its check for unsigned overflow would end every hash. The cure is a guest of 64 bits.
+every machine, as in `std::accumulate` from 0, stays. 
+`build` refuses a cast from 64 bits to `long` or `size_t`, `scanf`, and a difference of sizes that becomes an `int64_t`. A sum, a product or a
+conversion that does not fit a `size_t` ends the call. [narrow-longs.md](../narrow-longs.md) has the options, and what still wraps.
 
-**Test:** `test_the_library_does_not_cut_a_number_to_a_long`, which fails against 0.7.0.
-`test_a_number_that_fits_64_bits_is_kept_or_refused` is expected to fail.
-The tester's script still reports its `std::accumulate` from 0.
+**Test:** `test_the_library_does_not_cut_a_number_to_a_long`, `test_a_number_that_fits_64_bits_is_kept_or_refused` and
+`test_a_cut_in_a_file_without_the_sdk_does_not_compile`.
 
-**Cost:** A service that tested `errno` after `strtol` must call `strtoll`.
+**Cost:** A service that tested `errno` after `strtol` must call `strtoll`, and one that mixes a hash in `size_t` must do so in `uint32_t`.

@@ -115,6 +115,14 @@ def test_conditions_select_what_duckdb_selects(cluster: Cluster, filled: Filled,
         assert found == expected, where
 
 
+def test_a_condition_tells_long_names_apart(cluster: Cluster, tmp_path: Path) -> None:
+    short = "How satisfied were you with the delivery of your latest order?"
+    table = create_with(cluster, **{short: "int32", f"{short} (speed)": "int32"})
+    cluster.insert(table, [{"k": 1, "id": number, short: 1, f"{short} (speed)": number} for number in range(10)])
+    cluster.cli("export", table, tmp_path / "out", f'--where="{short} (speed)" = 5')
+    assert duckdb.sql(f"select id from '{tmp_path}/out/*.parquet'").fetchall() == [(5,)]
+
+
 @pytest.mark.parametrize(
     ("where", "cause"),
     [

@@ -1,13 +1,12 @@
 """Rebuilds and rollbacks are not refused for good because services have filled their share of the memory."""
 
-import lzma
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 from conftest import StartCluster
+from earlier_services import module, start_unfinished
 from harness import tallyhost
-from test_earlier_sdks import MODULE
 
 LARGE = """#include <tallyhost/service.h>
 using namespace tallyhost;
@@ -36,9 +35,8 @@ def edition(tmp_path: Path) -> Callable[[int], Path]:
 def test_a_service_of_an_earlier_sdk_can_be_replaced_where_no_new_one_fits(
     start_cluster: StartCluster, tmp_path: Path, edition: Callable[[int], Path]
 ) -> None:
-    (tmp_path / "old.wasm").write_bytes(lzma.decompress(MODULE.read_bytes()))
-    cluster = start_cluster(nodes=1, replicas=1, partitions=1, memory_mib=256)
-    cluster.cli("deploy", tmp_path / "old.wasm", "--name=old", "--accept-earlier-sdk")
+    cluster = start_unfinished(start_cluster, tmp_path, memory_mib=256)
+    cluster.deploy("old", module("strtol-0.3.0", tmp_path))
 
     for number in (1, 2, 3):
         cluster.deploy(f"new{number}", edition(number))

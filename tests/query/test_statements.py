@@ -35,7 +35,9 @@ def answer(cluster: Cluster, sql: str) -> str:
     if response.status != 200:
         return f"refused: {response.json()['detail']}"
     rows = json.loads(response.body, parse_float=str, parse_int=str)["rows"]
-    return "\n".join(" | ".join(one if isinstance(one, str) else json.dumps(one) for one in row.values()) for row in rows)
+    return "\n".join(
+        " | ".join(one if isinstance(one, str) else json.dumps(one) for one in row.values()) for row in rows
+    )
 
 
 @pytest.mark.parametrize("file", FILES, ids=lambda file: file.stem)

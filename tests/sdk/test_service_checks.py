@@ -2,13 +2,12 @@
 
 import json
 import subprocess
-import tarfile
 from pathlib import Path
 from typing import Any
 
 import pytest
 from conftest import StartCluster
-from format_fixtures import FIXTURES
+from earlier_services import start_unfinished
 from harness import ROOT, Cluster, Response, eventually, tallyhost
 from test_slips import build, deploy, refusal, table
 from two_inputs import refused_routes
@@ -222,19 +221,12 @@ def test_the_test_command_takes_a_named_time_zone() -> None:
 def test_services_of_an_earlier_release_are_compiled_again_and_named(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    with tarfile.open(FIXTURES / "release-0.2.0.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="tar")
-    cluster = start_cluster(nodes=1)
-    cluster.stop(1)
-    cluster.wipe(1)
-    (tmp_path / "data").rename(cluster.data_dir(1))
-    token = json.loads((tmp_path / "data.json").read_text())[0][0]["token"]
+    cluster = start_unfinished(start_cluster, tmp_path, "0.2.0")
 
     def is_named() -> bool:
-        problems = cluster.retrying("GET", "/v1/cluster", token=token).ok()["problems"]
+        problems = cluster.retrying("GET", "/v1/cluster").ok()["problems"]
         return any("Service risk was built with an earlier SDK" in problem["what"] for problem in problems)
 
-    cluster.start(1)
     eventually(is_named)
     compiles = cluster.log(1).count("compiled a service again")
     assert compiles > 0

@@ -1,6 +1,7 @@
 """The standard library computes in a service what C++ says, and the SDK's own types narrow nothing in silence."""
 
 import json
+import re
 from pathlib import Path
 
 import pytest
@@ -38,11 +39,22 @@ BEYOND_A_LONG = {
     "lrintl": "return json(std::lrint((all.n.narrow() + 3200000000) * 1.25L));",
     "wcstol": 'return json(std::wcstol(L"3200000000", nullptr, 10));',
     "wcstoul": 'return json(std::wcstoul(L"5000000000", nullptr, 10));',
-}
-STILL_CUT = {
-    "cast_to_long": "return json(static_cast<long>(all.n.narrow() + 5000000000));",
     "size_product": "return json(fees.size() * 2500000000U);",
-    "scanned": 'long n = 0; std::sscanf("5000000000", "%ld", &n); return json(n);',
+    "size_sum": "size_t n = 0; for (size_t i = 0; i < fees.size(); ++i) n += 2500000000U; return json(n);",
+    "long_sum": "unsigned long n = all.n.narrow() + 4294967295; return json(n + 2);",
+    "accumulated": "std::vector<size_t> v(2, 2500000000); return json(std::accumulate(v.begin(), v.end(), 0UL));",
+    "unsigned_to_size": "const uint64_t wide = all.n.narrow() + 5000000000; const size_t n = wide; return json(n);",
+    "exact_cast": "return json(exact_cast<long>(all.n.narrow() + 5000000000));",
+}
+REFUSED = {
+    "cast_to_long": ("return json(static_cast<long>(all.n.narrow() + 5000000000));", "this cast can cut"),
+    "c_cast_to_size": ("const uint64_t n = all.n.narrow(); return json((size_t)n);", "this cast can cut"),
+    "functional_cast": ("return json(std::ptrdiff_t(all.n.value()));", "this cast can cut"),
+    "cast_in_a_template": ("return json([](auto n) { return long(n); }(all.n.narrow()));", "this cast can cut"),
+    "scanned": ('long n = 0; std::sscanf("5000000000", "%ld", &n); return json(n);', "scanf cuts"),
+    "scanned_wide": ('long n = 0; std::swscanf(L"5000000000", L"%ld", &n); return json(n);', "scanf cuts"),
+    "size_difference": ("const int64_t n = fees.size() - 3; return json(n);", "about 4 billion"),
+    "size_and_step": ("int step = -3; return json(int64_t(fees.size() + step));", "about 4 billion"),
 }
 NARROWED = {
     "bounded_default": "return json(Max<int>().value().value_or(Int<0>(5'000'000'000)));",
@@ -97,16 +109,45 @@ KEPT = {
     "fitting_unsigned": ('return json(std::strtoul("ffffffff", nullptr, 16));', 2**32 - 1),
     "fitting_wide_text": ('return json(std::pair(std::stol(L"-7"), std::stoul(L"4294967295")));', [-7, 2**32 - 1]),
     "fitting_halves": ("return json(std::pair(std::lround(fees[1] - 3.0L), std::lrint(fees[1] - 3.0L)));", [-3, -2]),
+    "fitting_cast": ("return json(fees[exact_cast<size_t>(all.n.narrow() + 1)]);", 0.5),
+    "after_no_match": ("""std::string s = "ab"; return json(s.substr(s.rfind('/') + 1));""", "ab"),
+    "step_back": ("size_t i = fees.size(); int step = -2; return json(fees[i + step]);", 0.25),
+    "count_down": ("double sum = 0; for (size_t i = fees.size(); i-- > 0;) sum += fees[i]; return json(sum);", 0.75),
+    "low_bits": (
+        "uint64_t h = -1 - all.n.narrow(); uint8_t low = h; return json(size_t(uint32_t(h)) - low);",
+        2**32 - 256,
+    ),
+    "hash_of_32_bits": (
+        "uint32_t h = 2166136261; for (char c : std::to_string(fees.size())) h = (h ^ c) * 16777619; return json(h);",
+        (2166136261 ^ ord("2")) * 16777619 % 2**32,
+    ),
+    "hash_of_64_bits": ("uint64_t h = -fees.size(); return json(h * h * h + ~0ULL);", ((2**32 - 2) ** 3 - 1) % 2**64),
+    "containers": (
+        """std::unordered_map<std::string, int> names; std::unordered_set<int64_t> ids; std::unordered_set<double> reals;
+        std::deque<uint64_t> queue; std::vector<bool> bits; std::bitset<200> set; std::string text; std::mt19937_64 draw;
+        for (int i = 0; i < 3000; ++i) {
+          ++names[std::string(i % 100, 'x')], ids.insert(draw()), reals.insert(i / 7.0), set.set(i % 200);
+          queue.push_front(draw()), bits.insert(bits.begin(), i % 2), text.replace(0, i % 3, "ab");
+        }
+        std::shuffle(queue.begin(), queue.end(), std::minstd_rand()), std::stable_sort(queue.rbegin(), queue.rend());
+        const auto ones = std::count(bits.begin(), bits.end(), true);
+        const size_t hash = std::hash<std::string>()(text);
+        return json(std::tuple(names.size(), ids.size(), reals.size(), (set << 70).count(), ones, hash % 1));""",
+        [100, 3000, 3000, 130, 1500, 0],
+    ),
     "unused_default": ("return json(optional<int>(3).value_or(Int<0>(5'000'000'000)));", 3),
 }
-PRELUDE = """#include <cerrno>
+PRELUDE = """#include <bitset>
+#include <cerrno>
 #include <climits>
 #include <cstdio>
 #include <cwchar>
+#include <deque>
 #include <functional>
 #include <numeric>
 #include <random>
 #include <unordered_map>
+#include <unordered_set>
 struct Fee { double value; };
 template <> struct std::hash<Fee> { size_t operator()(Fee fee) const { return static_cast<size_t>(fee.value); } };
 """
@@ -114,7 +155,7 @@ template <> struct std::hash<Fee> { size_t operator()(Fee fee) const { return st
 
 @pytest.fixture(scope="module")
 def service(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    bodies = NARROWED | BEYOND_A_LONG | STILL_CUT | {name: body for name, (body, _) in (CUTS | KEPT | LINKED).items()}
+    bodies = NARROWED | BEYOND_A_LONG | {name: body for name, (body, _) in (CUTS | KEPT | LINKED).items()}
     bodies |= {name: PAIR + body for name, (body, _) in LARGEST.items()}
     routes = {name: stage(FEES + body) for name, body in bodies.items()}
     folder = write_service(tmp_path_factory.mktemp("fees"), routes)
@@ -156,11 +197,31 @@ def test_the_library_does_not_cut_a_number_to_a_long(service: Path, name: str) -
     assert "a long has 32 bits here" in done.stderr
 
 
-@pytest.mark.xfail(reason="a guest's long and size_t have 32 bits", raises=AssertionError, strict=True)
-@pytest.mark.parametrize("name", STILL_CUT)
-def test_a_number_that_fits_64_bits_is_kept_or_refused(service: Path, name: str) -> None:
-    done = tallyhost("test", service, name, "{}", check=False)
-    assert done.returncode != 0 or json.loads(done.stdout) == 5_000_000_000
+def test_a_number_that_fits_64_bits_is_kept_or_refused(tmp_path: Path) -> None:
+    folder = write_service(tmp_path, {name: stage(FEES + body) for name, (body, _) in REFUSED.items()})
+    source = folder / "service.cc"
+    source.write_text(PRELUDE + source.read_text())
+    lines = source.read_text().splitlines()
+    for command in ("build", "build", "test"):  # No cache remembers it as built.
+        done = tallyhost(command, folder, check=False)
+        errors = re.findall(r"service\.cc:(\d+):\d+: error: (.*)", done.stderr)
+        assert done.returncode == 1 and len(errors) == len(REFUSED), done.stderr
+        for body, cause in REFUSED.values():
+            assert any(body in lines[int(line) - 1] and cause in error for line, error in errors), body
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ('#include "cut.h"\nlong use() { return cut(5); }', "cut.h:1:39: error: a long or size_t has 32 bits"),
+        ('#include <cstdio>\nvoid print(char* to, long long n) { snprintf(to, 9, "%ld", n); }', "-Wformat"),
+    ],
+)
+def test_a_cut_in_a_file_without_the_sdk_does_not_compile(tmp_path: Path, text: str, cause: str) -> None:
+    (tmp_path / "cut.h").write_text("inline long cut(long long n) { return static_cast<long>(n); }\n")
+    (tmp_path / "other.cc").write_text(text)
+    done = tallyhost("build", tmp_path, check=False)
+    assert done.returncode == 1 and cause in done.stderr
 
 
 @pytest.mark.parametrize("name", KEPT)
