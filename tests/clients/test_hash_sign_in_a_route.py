@@ -1,4 +1,4 @@
-"""A route with a plain # gets its own answer or a refusal, also behind a proxy that rewrites the path."""
+"""A route with a plain # is refused, and not cut there, also behind a proxy that rewrites the path."""
 
 from pathlib import Path
 
@@ -20,4 +20,4 @@ def test_a_hash_sign_in_a_route_answers_for_no_other_key(
     with nginx(payments, tmp_path, proxy_pass) as url:
         flags = ["--url", url, "--token", payments.token, "--deadline-ms", 30000]
         done = tallyhost("call", "paid/to/Acme#2", *flags, check=False)
-    assert done.stdout == "55\n" or "a proxy has changed the path" in done.stderr
+    assert '"bad_argument"' in done.stdout or "a proxy has changed the path" in done.stderr

@@ -26,7 +26,7 @@ struct Latest {
     std::ranges::stable_sort(items, [](const Item& a, const Item& b) {
       return ByCard && a.at == b.at ? a.card < b.card : a.at > b.at;
     });
-    if (std::ssize(items) > k) items.resize(static_cast<size_t>(k));
+    if (std::ssize(items) > k) items.resize(exact_cast<size_t>(k));
   }
   static void partition(const Args& args, Rows<card, amount, ts> pay, Rows<back_card, back_amount, back_ts> back,
                         Partial& out) {

@@ -55,7 +55,7 @@ struct Item { int64_t amount; Time at; int64_t card, shop, kind; TH_FIELDS(amoun
 using Items = std::vector<Item>;
 Items largest(Items items, int64_t k) {
   std::ranges::stable_sort(items, std::greater{}, [](auto& i) { return std::tuple(i.amount, i.at, i.card); });
-  items.resize(std::min(items.size(), static_cast<size_t>(k)));
+  items.resize(std::min(items.size(), exact_cast<size_t>(k)));
   return items;
 }
 template <int Join, bool Lists>
@@ -110,7 +110,7 @@ struct Stage : Base {
     for (auto [c, a] : pay) see(c, a);
     for (auto [c, a] : back) see(c, a);
     std::ranges::stable_sort(sums, std::greater{}, [](auto& each) { return each.second; });
-    if (Cuts) sums.resize(std::min(sums.size(), static_cast<size_t>(args.k)));
+    if (Cuts) sums.resize(std::min(sums.size(), exact_cast<size_t>(args.k)));
     for (auto [c, sum] : sums) out.cards[c] += sum;
   }
   static Response reduce(const Args&, const Partial& all) { return json(all.cards); }

@@ -23,7 +23,7 @@ bool smaller(const Item& a, const Item& b) { return a.amount < b.amount; }
 bool later(const Item& a, const Item& b) { return a.at > b.at; }
 Items first(Items items, int64_t k, auto before) {
   std::ranges::sort(items, before);
-  items.resize(std::min(items.size(), static_cast<size_t>(k)));
+  items.resize(std::min(items.size(), exact_cast<size_t>(k)));
   return items;
 }
 bool any(const Items& items, auto test) { return std::ranges::any_of(items, test); }

@@ -109,7 +109,7 @@ KEPT = {
     "fitting_unsigned": ('return json(std::strtoul("ffffffff", nullptr, 16));', 2**32 - 1),
     "fitting_wide_text": ('return json(std::pair(std::stol(L"-7"), std::stoul(L"4294967295")));', [-7, 2**32 - 1]),
     "fitting_halves": ("return json(std::pair(std::lround(fees[1] - 3.0L), std::lrint(fees[1] - 3.0L)));", [-3, -2]),
-    "fitting_cast": ("return json(fees[exact_cast<size_t>(all.n.narrow() + 1)]);", 0.5),
+    "fitting_cast": ("return json(fees[exact_cast<size_t>(all.n.narrow()) + exact_cast<size_t>(Int<0>(1))]);", 0.5),
     "after_no_match": ("""std::string s = "ab"; return json(s.substr(s.rfind('/') + 1));""", "ab"),
     "step_back": ("size_t i = fees.size(); int step = -2; return json(fees[i + step]);", 0.25),
     "count_down": ("double sum = 0; for (size_t i = fees.size(); i-- > 0;) sum += fees[i]; return json(sum);", 0.75),

@@ -12,7 +12,7 @@ struct Noise {
   };
 
   static Response handle(const Request& /*request*/, const Args& args) {
-    std::string body(static_cast<std::size_t>(args.size), '\0');
+    std::string body(exact_cast<std::size_t>(args.size), '\0');
     auto state = static_cast<std::uint64_t>(args.seed);
     for (char& byte : body) {
       state = state * 6364136223846793005U + 1442695040888963407U;  // Knuth's generator for MMIX.

@@ -30,7 +30,7 @@ struct Checked {
   // NOLINTBEGIN
   static Response handle(const Request& /*request*/, const Args& args) {
     const std::vector<std::int64_t> list{args.n};
-    const auto index = static_cast<std::size_t>(args.n);
+    const auto index = exact_cast<std::size_t>(args.n);
     if (args.how == "long") {
       long total = 0;
       total += args.n;

@@ -25,7 +25,7 @@ struct Memory {
   };
 
   static Response handle(const Request& /*request*/, const Args& args) {
-    const auto n = static_cast<std::size_t>(args.n);
+    const auto n = exact_cast<std::size_t>(args.n);
     Map<std::string, std::int64_t> rates;
     rates["EUR"] = 108;
     if (args.how == "read") return json(rates.find(args.how)[n]);

@@ -253,5 +253,9 @@ constexpr T exact_cast(Given value) {
     fail("exact_cast() got a number that does not fit its type; a long has 32 bits here", abi::Failure::overflow);
   return static_cast<T>(value);
 }
+template <detail::Number T>
+T exact_cast(detail::AnyInt auto value) {
+  return exact_cast<T>(detail::count_of(value));
+}
 
 }  // namespace tallyhost

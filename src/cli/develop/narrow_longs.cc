@@ -12,10 +12,14 @@ namespace {
 constexpr std::string_view kQueries = R"query(
 set output diag
 set bind-root false
-let Size hasCanonicalType(asString("unsigned long"))
-let Long anyOf(Size, hasCanonicalType(asString("long")))
-let Signed64 hasCanonicalType(anyOf(asString("long long"), asString("__int128")))
-let Wide anyOf(Signed64, hasCanonicalType(anyOf(asString("unsigned long long"), asString("unsigned __int128"))))
+let Size hasCanonicalType(anyOf(asString("unsigned long"), asString("const unsigned long")))
+let Long anyOf(Size, hasCanonicalType(anyOf(asString("long"), asString("const long"))))
+let Int64 anyOf(asString("long long"), asString("const long long"))
+let Int128 anyOf(asString("__int128"), asString("const __int128"))
+let Unsigned64 anyOf(asString("unsigned long long"), asString("const unsigned long long"))
+let Unsigned128 anyOf(asString("unsigned __int128"), asString("const unsigned __int128"))
+let Signed64 hasCanonicalType(anyOf(Int64, Int128))
+let Wide hasCanonicalType(anyOf(Int64, Int128, Unsigned64, Unsigned128))
 let Converts castExpr(hasCastKind("CK_IntegralCast"), hasSourceExpression(hasType(qualType(Wide))))
 let Cuts explicitCastExpr(hasType(qualType(Long)), anyOf(Converts, has(implicitCastExpr(Converts))))
 let Scans declRefExpr(to(functionDecl(isExternC(), matchesName("scanf$"))))

@@ -87,7 +87,7 @@ struct OwnPages {
   };
   static Response handle(const Request& /*request*/, const Args& args) {
     constexpr std::size_t kPageBytes = 65536;
-    const auto size = static_cast<std::size_t>(args.bytes);
+    const auto size = exact_cast<std::size_t>(args.bytes);
     const auto* own = reinterpret_cast<const volatile char*>(__builtin_wasm_memory_grow(0, 4) * kPageBytes);
     const std::string heap(size, 'x');
     log_line(std::string_view(heap).substr(size - 1));
