@@ -111,7 +111,7 @@ def test_a_literal_route_is_not_shadowed(checked: Cluster, tmp_path: Path) -> No
 
 def test_of_two_routes_that_cross_the_first_serves(cluster: Cluster, tmp_path: Path) -> None:
     source = route("A", "1", "{a}/x") + route("B", "2", "y/{b}")
-    source = source.replace("using Args = NoArgs;", "struct Args { std::optional<std::string> a, b; TH_FIELDS(a, b) };")
+    source = source.replace("using Args = NoArgs;", "struct Args { std::optional<Slug> a, b; TH_FIELDS(a, b) };")
     put(cluster, "crossing", tmp_path, HEAD + source).ok()
     assert [cluster.call(f"crossing/{path}", {}).ok() for path in ("y/x", "z/x", "y/z")] == [1, 1, 2]
 
