@@ -157,11 +157,12 @@ def test_routine_work_costs_no_copy(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server, definition=f"{PARTITIONED}; {FILL}")
     with pair.follow() as follower:
         follower.await_following()
-        pair.run(f"""vacuum (freeze, analyze) $; reindex table $; reindex table concurrently $; create index on $ (step);
-            vacuum full pg_attribute, pg_class, pg_inherits; grant select on $ to public;
+        pair.run(f"""vacuum (freeze, analyze) $; reindex table $; reindex table concurrently $;
+            create index on $ (step); vacuum full pg_attribute, pg_class, pg_inherits; grant select on $ to public;
             create table $_3 partition of $ {LATER}; {ADD}; alter table $_3 replica identity full;
             create table $_4 partition of $ default partition by hash (id);
-            create table $_5 partition of $_4 for values with (modulus 1, remainder 0); insert into $ values (200, 1, 1)""")
+            create table $_5 partition of $_4 for values with (modulus 1, remainder 0);
+            insert into $ values (200, 1, 1)""")
         assert pair.catches_up(follower), follower.said()
         pair.run("alter table $ add more int default 5, drop other; alter table $ rename more to most")
         for how in signal.SIGINT, signal.SIGQUIT:

@@ -66,7 +66,8 @@ constexpr std::string_view kKeys = R"(
 // A table that leaves its schema and comes back has a new version of this dependency.
 constexpr std::string_view kPublishedBySchema = R"(
   (SELECT n.oid || ' ' || d.xmin FROM pg_publication_namespace n JOIN pg_depend d ON refobjid = pnnspid
-   AND refclassid = 'pg_namespace'::regclass WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass AND objid = t.oid))";
+   AND refclassid = 'pg_namespace'::regclass WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass
+   AND objid = t.oid))";
 
 constexpr std::string_view kLook = R"(
   DEALLOCATE ALL; PREPARE look AS SELECT pg_postmaster_start_time(), (extract(epoch FROM now()) * 1e6)::int8,
