@@ -1,5 +1,7 @@
 # A follower of PostgreSQL goes on only on proof
 
+This was the design of release 0.8.0. [Copies on doubt](postgres-copies.md) have replaced all of it but the witness.
+
 The log has no DDL, and a restored server keeps its identifier and its timeline. So the follower's note has three proofs.
 
 - **The witness** is the last commit that changed the table, with its time. It is saved before that commit's rows are stored.

@@ -1,0 +1,60 @@
+# A follower of PostgreSQL copies anew on doubt
+
+**Problem.** PostgreSQL logs no rows for DDL, and leaves long values out of updates. Release 0.8.0 [worked out](postgres-proofs.md) what each
+migration had done: from a census of the rows, the ages of rows and labels, the places of columns, and single rows that it read ahead of the log.
+Each better guess had new misses, and where it could not tell, it stopped for `--copy-again`, which emptied
+the table and refused calls until the copy was whole.
+
+**Rule.** One query hashes the catalog. A batch is stored only after a look that sees its transactions has found the same hash, or only new
+partitions. Any other hash starts a copy into a stage, with a slot of its own, unless that could erase what the source has lost. The verdicts are
+pure functions in `pg_verdicts.cc`. Commit 305858cc is the last with the census, the labels, the filters of stale keys and the reading ahead.
+
+| Option | Why, or why not |
+|---|---|
+| Keep guessing | 2,659 lines went and 1,744 came, unit tests included. The guesses missed renamed labels in keys, and stopped at harmless rewrites |
+| Stop at every doubt | Safe and shortest, but `VACUUM FULL` or a new label would need an operator |
+| Copy at every doubt | A firm that drops old partitions there would lose its history here, and a restored server would erase the last copy of its lost rows |
+| Event triggers | Exact, but they need a superuser and change the source |
+| Require `REPLICA IDENTITY FULL` | Partitions do not inherit it, and with a virtual column PostgreSQL 18 then refuses updates. So it is asked for only where a followed value is long |
+
+## Smaller decisions
+
+- **Which partitions are gone.** A note has 8 KiB, so it keeps their number, their greatest id and a sum of hashes. A look sorts its partitions so
+  that the known ones come first: by that id, then by the age of their link. The age is unsigned, since a frozen row keeps an `xmin` that looks
+  like the future after two billion transactions. If the order is wrong, as when an older table is attached while a known partition is attached
+  again, the sum differs and the follower stops, which is the safe side.
+- **A restore is a restart.** While the server has the start time that the note has, it has lost nothing, so even a lost slot costs only a copy.
+  After a restart a pass of its own reads the log up to the table's position (`pg_history.cc`), before any look can ask for a copy. The stream
+  no longer knows of that proof.
+- **A truncation is a copy.** That needs no clear in the partitions. A truncated partition looks just like one after `VACUUM FULL`, so its rows go
+  here too, as after a `DELETE`. Release 0.8.0 stopped there.
+- **A renamed column stays followed** by its number, and a renamed table by its id, since neither erases anything.
+- **A look takes no lock** on the table. The old one did, and had to yield it to avoid deadlocks.
+- **Copies are paced** by a budget in the note: a burst of 60, then one each 30 s. It is saved before each try, so a crash loop obeys it too.
+
+## Wrong guesses
+
+- *A new partition with its first file has all its rows in the log.* Not so if the transaction that made it also truncated it: PostgreSQL then
+  keeps the file, and publishes no truncation of a partition. So a partition that is made and filled in one transaction costs a copy.
+- *A copy harms nobody.* It starts after one step of a migration, and the next step would wait for its lock with all queries queued behind. An
+  automatic copy now gives way within a look. So DDL that comes more often than a copy takes keeps it from ending, and `--copy-again` is the way on.
+- *A second slot is always free.* The tests' server ran out, and the follower tried for ever. Without room it now drops its old slot first.
+- *A follower that cannot reach its server at its start should fail.* The seeded test started one during a restart. A mirror's follower now waits.
+
+## Cost
+
+`tests/follow/follow_bench.py --only postgres --rounds 0 --seconds 15 --rate 5000 --backlog 500000`, in turns, with three nodes and PostgreSQL 15 on
+four cores of a busy machine. The stream commits about every 20 changes.
+
+| Three runs of | 0.8.0 | Now |
+|---|---|---|
+| A copy of 465,348 rows, s | 0.8, 1.0, 0.9 | 1.0, 1.3, 0.9 |
+| Delay of a change, p50, ms | 42, 41, 40 | 48, 43, 41 |
+| The same, p99 | 58, 55, 65 | 111, 61, 48 |
+| The follower's CPU for a change, µs | 10.6, 11.2, 10.1 | 11.2, 11.6, 10.8 |
+
+By the server's log a look takes 0.6 to 0.9 ms, or 14 to 37 ms with 1,000 partitions. There is one for each batch, at most 50 a second, and none
+for a backlog. With 1,000 partitions and steady writes, looks would thus take about half a core of the source. That was not measured.
+
+`test_postgres_at_random.py` kills the follower or a node, or loses an answer, at each request of a copy while calls read. Its seeded test draws
+upkeep, migrations, restarts and restores under one command. The tests of migrations and of long values also ran once on PostgreSQL 13 and 18.
