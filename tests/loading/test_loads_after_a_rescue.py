@@ -14,10 +14,12 @@ ROWS = 200
 KEYED = {"columns": schema()["columns"][:2], "partition_by": "k", "primary_key": ["k"]}
 
 
-def lose_rows(cluster: Cluster, file: Path, has_key: bool = False, corrected: bool = False) -> list[str]:
+def lose_rows(
+    cluster: Cluster, file: Path, has_key: bool = False, corrected: bool = False, table_count: int = 64
+) -> list[str]:
     """Gives the tables, each of which was loaded while the survivor of a partition was away."""
     # A table's random id decides which partition has its records, and some must lie in the fifth that goes back.
-    tables = [f"sales{number}" for number in range(64)]
+    tables = [f"sales{number}" for number in range(table_count)]
     for table in tables:
         cluster.create_table(table, KEYED if has_key else schema())
         if corrected:
@@ -29,7 +31,9 @@ def lose_rows(cluster: Cluster, file: Path, has_key: bool = False, corrected: bo
     cluster.stop(survivor)
     write(file, "k,item\n" + "".join(f"{key},tea\n" for key in range(ROWS)))
     for table in tables:
-        load(cluster, table, file, *(["--on-conflict=replace"] if corrected else []))
+        if corrected and not has_key:
+            cluster.cli("table", "delete", table, "--source", file)
+        load(cluster, table, file, *(["--on-conflict=replace"] if corrected and has_key else []))
     cluster.kill(*lost)
     cluster.start(survivor)
     eventually(lambda: cluster.cli("declare-lost", *lost, "--yes", check=False).returncode == 0)
@@ -68,6 +72,23 @@ def test_lost_rows_are_not_called_stored(start_cluster: StartCluster, tmp_path: 
     assert "source open" in refusal(cluster, resent, new) and load(cluster, replaced, new) == (1, 0)
     cluster.cli("source", "open", resent)
     assert load(cluster, resent, file, new) == (1, ROWS)
+
+
+def test_rows_whose_deletion_was_undone_do_not_outlast_a_replacement(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The rescue undoes a correction in some partitions, so the tables have rows of both versions."""
+
+    def by_item(table: str) -> dict[str, int]:
+        query = {"sql": f"select item, count(*) as n from {table} group by item"}
+        return {row["item"]: row["n"] for row in cluster.retrying("POST", "/v1/query", query).ok()["rows"]}
+
+    cluster, file = start_cluster(nodes=5, partitions=10), tmp_path / "a.csv"
+    tables = lose_rows(cluster, file, corrected=True, table_count=2)
+    assert all("declared lost" in refusal(cluster, table, file) for table in tables)
+    assert by_item(tables[0]).keys() == {"jam", "tea"}
+    load(cluster, tables[0], file, REPLACE)
+    assert by_item(tables[0]) == {"tea": ROWS}
 
 
 def test_a_file_whose_record_was_lost_is_not_doubled(start_cluster: StartCluster, tmp_path: Path) -> None:
