@@ -2,119 +2,135 @@
 
 Why things are as they are: each problem, the options with their figures, and what failed. The figures are those of the
 code at the time; the current ones are in [docs/performance.md](../docs/performance.md). The *starting design* is the
-outline that was written before the code.
+outline that was written before the code. A decision that has been replaced stays here as it was written.
 
 [bugs/](bugs/README.md) has one file for each bug that was known at b4b186c or found since. The testers that it names are models.
 
-| Calls | Decides |
-|---|---|
-| [waves.md](waves.md) | how calls share their messages to hosts |
-| [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines |
-| [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile |
-| [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed |
-| [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused |
-| [overload.md](overload.md) | surviving clients that retry at once |
-| [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs |
-| [neighbours.md](neighbours.md) | one account of memory, dear work on its own threads, answers in pieces, gentle rebuilds |
-| [fence.md](fence.md) | a quorum round, against leases and witnesses |
-| [top-k.md](top-k.md) | exact rankings without sending whole tallies |
-| [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds |
-| [partials.md](partials.md) | one format for all partials, and the SDK's hash tables |
-| [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls |
-| [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, what to evict, replaces and deletes, and why shared scans lost |
-| [slices.md](slices.md) | reuse for windows of any length, and how it stays fresh |
-| [one-pass.md](one-pass.md) | making the slices of many families at once, and what else a cold host spent its time on |
-| [updates.md](updates.md) | where a partial row is made whole, and the rules of versions |
-| [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay |
-| [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands |
-| [rosters.md](rosters.md) | short windows with any threshold, from flat running totals |
-| [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost |
-| [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole |
-| [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building |
-| [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart |
-| [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields |
-| [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups |
-| [string-keys.md](string-keys.md) | one lexicon for the strings of many blocks, so that tops of them go by codes |
-| [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss |
-| [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share |
-| [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars |
-| [reference-tables.md](reference-tables.md) | grouping by a column of another table |
-| [cheap-gateway.md](cheap-gateway.md) | what a call costs a gateway, and batches between threads |
-| [result-store.md](result-store.md) | a day of results and a month of keys, and catching up |
-| [publication.md](publication.md) | storing results, and expiring them by two marks |
+| Calls | Decides | State |
+|---|---|---|
+| [waves.md](waves.md) | how calls share their messages to hosts | Current |
+| [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines | Current |
+| [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile | Current |
+| [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed | Current |
+| [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused | Current |
+| [overload.md](overload.md) | surviving clients that retry at once | Replaced by [admission.md](admission.md) |
+| [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs | Current |
+| [neighbours.md](neighbours.md) | one account of memory, dear work on its own threads, answers in pieces, gentle rebuilds | Current |
+| [fence.md](fence.md) | a quorum round, against leases and witnesses | Current |
+| [top-k.md](top-k.md) | exact rankings without sending whole tallies | Current |
+| [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds | Current |
+| [partials.md](partials.md) | one format for all partials, and the SDK's hash tables | Current |
+| [avoiding-work.md](avoiding-work.md) | building on the cached partials of recent calls | Replaced by [stored-tree.md](stored-tree.md) |
+| [table-copies.md](table-copies.md) | a host-wide copy of recent rows, partials for thresholds, what to evict, replaces and deletes, and why shared scans lost | Replaced by [stored-tree.md](stored-tree.md) |
+| [slices.md](slices.md) | reuse for windows of any length, and how it stays fresh | Replaced by [stored-tree.md](stored-tree.md) |
+| [one-pass.md](one-pass.md) | making the slices of many families at once, and what else a cold host spent its time on | Replaced by [making-slices.md](making-slices.md) |
+| [updates.md](updates.md) | where a partial row is made whole, and the rules of versions | Current |
+| [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay | Replaced by [stored-tree.md](stored-tree.md) and [rosters.md](rosters.md) |
+| [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands | Current |
+| [rosters.md](rosters.md) | short windows with any threshold, from flat running totals | Current |
+| [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost | Current |
+| [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole | Current |
+| [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building | Current |
+| [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart | Current |
+| [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields | Current |
+| [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups | Current |
+| [string-keys.md](string-keys.md) | one lexicon for the strings of many blocks, so that tops of them go by codes | Current |
+| [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss | Current |
+| [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share | Current |
+| [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars | Current |
+| [reference-tables.md](reference-tables.md) | grouping by a column of another table | Current |
+| [cheap-gateway.md](cheap-gateway.md) | what a call costs a gateway, and batches between threads | Current |
+| [result-store.md](result-store.md) | a day of results and a month of keys, and catching up | Current |
+| [publication.md](publication.md) | storing results, and expiring them by two marks | Current |
 
-| User code | Decides |
-|---|---|
-| [sandbox.md](sandbox.md) | stopping, resetting and compiling guests |
-| [shapes.md](shapes.md) | how `row`, `key` and `partition` are spelled |
-| [row-barrier.md](row-barrier.md) | holding a function to keeping no state |
-| [adding-up.md](adding-up.md) | adding up on the host |
-| [row-digest.md](row-digest.md) | which deploys keep their slices |
-| [arguments.md](arguments.md) | fine times, absent arguments and the standard library |
-| [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call |
-| [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost |
-| [sdk-checks.md](sdk-checks.md) | what the SDK checks at each door, and what that costs |
-| [absent-arguments.md](absent-arguments.md) | telling an absent argument from a null |
-| [join-trial.md](join-trial.md) | finding a wrong join by running it on made-up rows |
-| [rare-rows.md](rare-rows.md) | marks that are wrong only on rare rows, and what no check can catch |
-| [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it |
-| [activation.md](activation.md) | warming a new version without waiting for dead nodes |
+| User code | Decides | State |
+|---|---|---|
+| [sandbox.md](sandbox.md) | stopping, resetting and compiling guests | Current |
+| [shapes.md](shapes.md) | how `row`, `key` and `partition` are spelled | Current |
+| [row-barrier.md](row-barrier.md) | holding a function to keeping no state | Current |
+| [adding-up.md](adding-up.md) | adding up on the host | Current |
+| [row-digest.md](row-digest.md) | which deploys keep their slices | Current |
+| [arguments.md](arguments.md) | fine times, absent arguments and the standard library | Current |
+| [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call | Current, but for the audits of marks: see [row-barrier.md](row-barrier.md) |
+| [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost | Current, but for joins and lists of keys: see [shapes.md](shapes.md) |
+| [sdk-checks.md](sdk-checks.md) | what the SDK checks at each door, and what that costs | Current, but for the library's conversions: see [arguments.md](arguments.md), [narrow-longs.md](narrow-longs.md) |
+| [absent-arguments.md](absent-arguments.md) | telling an absent argument from a null | Replaced by [arguments.md](arguments.md) |
+| [join-trial.md](join-trial.md) | finding a wrong join by running it on made-up rows | Replaced by [shapes.md](shapes.md) |
+| [rare-rows.md](rare-rows.md) | marks that are wrong only on rare rows, and what no check can catch | Replaced by [shapes.md](shapes.md) and [adding-up.md](adding-up.md) |
+| [deploy-floor.md](deploy-floor.md) | making an acknowledged deploy hold on nodes that missed it | Current |
+| [activation.md](activation.md) | warming a new version without waiting for dead nodes | Current |
+| [narrow-longs.md](narrow-longs.md) | what a 32-bit `long` would cut, and what still wraps | Current |
+| [path-values.md](path-values.md) | what a path may bind, so that no proxy changes it | Current |
+| [earlier-sdks.md](earlier-sdks.md) | refusing services of earlier SDKs, without an outage | Current |
 
-| Rows | Decides |
-|---|---|
-| [row-layout.md](row-layout.md) | blocks sorted by time, and cached by key as well |
-| [scan-speed.md](scan-speed.md) | where a scan's cache misses were |
-| [keyed-scans.md](keyed-scans.md) | what a list of keys costs, warm and cold |
-| [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes |
-| [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers |
-| [long-lists.md](long-lists.md) | lists of keys over long windows: key files against a row index and against blocks alone |
-| [sums-by-key.md](sums-by-key.md) | kept sums of busy keys, and indexes on further columns |
-| [finding-rows.md](finding-rows.md) | finding old and random primary keys, and write ids |
-| [loading.md](loading.md) | what held a bulk load back, and compaction that fell behind |
-| [erasure.md](erasure.md) | taking deleted rows off the disks |
-| [erasure-on-a-full-disk.md](erasure-on-a-full-disk.md) | a replica that gives up its files |
-| [versioned-deletes.md](versioned-deletes.md) | keeping the versions of deleted rows |
-| [repartitioning.md](repartitioning.md) | a restore into another number of partitions, and what is not a row |
-| [upgrades.md](upgrades.md) | levels, and how two releases run side by side |
-| [sources.md](sources.md) | knowing a row by its source and position |
-| [alike-logs.md](alike-logs.md) | telling logs apart that open with the same rows |
-| [follow.md](follow.md) | following a log exactly once |
-| [export.md](export.md) | getting a table out |
-| [sql.md](sql.md) | asking in SQL without a compiler or a second engine |
-| [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses |
-| [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key |
+| Rows | Decides | State |
+|---|---|---|
+| [row-layout.md](row-layout.md) | blocks sorted by time, and cached by key as well | Current |
+| [scan-speed.md](scan-speed.md) | where a scan's cache misses were | Current |
+| [keyed-scans.md](keyed-scans.md) | what a list of keys costs, warm and cold | Current |
+| [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes | Current |
+| [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers | Current |
+| [long-lists.md](long-lists.md) | lists of keys over long windows: key files against a row index and against blocks alone | Current |
+| [sums-by-key.md](sums-by-key.md) | kept sums of busy keys, and indexes on further columns | Current |
+| [finding-rows.md](finding-rows.md) | finding old and random primary keys, and write ids | Current |
+| [loading.md](loading.md) | what held a bulk load back, and compaction that fell behind | Current |
+| [erasure.md](erasure.md) | taking deleted rows off the disks | Current |
+| [erasure-on-a-full-disk.md](erasure-on-a-full-disk.md) | a replica that gives up its files | Current |
+| [versioned-deletes.md](versioned-deletes.md) | keeping the versions of deleted rows | Current |
+| [repartitioning.md](repartitioning.md) | a restore into another number of partitions, and what is not a row | Current |
+| [upgrades.md](upgrades.md) | levels, and how two releases run side by side | Current, but for level 1: see [staging.md](staging.md) |
+| [sources.md](sources.md) | knowing a row by its source and position | Current, but for changed and copied files: see [a-name-is-one-file.md](a-name-is-one-file.md) |
+| [alike-logs.md](alike-logs.md) | telling logs apart that open with the same rows | Replaced by [a-name-is-one-file.md](a-name-is-one-file.md) |
+| [follow.md](follow.md) | following a log exactly once | Current, but for moves, orders, copies and folders: see [one-order-for-a-topic.md](one-order-for-a-topic.md), [postgres-copies.md](postgres-copies.md), [followed-folders.md](followed-folders.md) |
+| [export.md](export.md) | getting a table out | Current |
+| [sql.md](sql.md) | asking in SQL without a compiler or a second engine | Current, but for quotients: see [exact-quotients.md](exact-quotients.md) |
+| [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
+| [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |
+| [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key | Replaced by [sources.md](sources.md) |
+| [postgres-proofs.md](postgres-proofs.md) | proving that a change of the catalog left the rows alone | Replaced by [postgres-copies.md](postgres-copies.md) |
+| [staging.md](staging.md) | replacing a table's rows by a stage and a swap, and the end of level 1 | Current |
+| [fences-and-turns.md](fences-and-turns.md) | what the nodes enforce for stages, mirrors, rescues and racing loads | Current |
+| [a-name-is-one-file.md](a-name-is-one-file.md) | knowing a file by its name, and closing tables after a rescue | Current |
+| [followed-folders.md](followed-folders.md) | what the follower of a folder decides | Current |
+| [delta-mirrors.md](delta-mirrors.md) | mirroring a Delta table whole | Current |
+| [postgres-copies.md](postgres-copies.md) | one hash of PostgreSQL's catalog, and a new copy on doubt | Current |
+| [one-order-for-a-topic.md](one-order-for-a-topic.md) | offsets or versions for a topic, and only whole rows | Current |
 
-| Replication and the cluster | Decides |
-|---|---|
-| [log.md](log.md) | atomic batches, dropping segments, and the proof of a whole disk |
-| [replication.md](replication.md) | heartbeats, snapshots and cutting the log |
-| [small-writes.md](small-writes.md) | spare followers, shared syncs and batched applying |
-| [failover.md](failover.md) | fitting an election inside a call's deadline |
-| [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover |
-| [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up |
-| [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders |
-| [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy |
-| [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries |
-| [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over |
-| [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links |
-| [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides |
-| [doubt-and-swaps.md](doubt-and-swaps.md) | whom doubt asks, moves by joint consensus, and the rescue from one disk |
-| [waiting-for-the-operator.md](waiting-for-the-operator.md) | old copies and clones that no node can recognise |
-| [what-a-rescue-forgets.md](what-a-rescue-forgets.md) | ids, columns and disks after the catalog went back |
-| [catalog-changes.md](catalog-changes.md) | late changes, and a catalog that went back in time |
-| [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens |
-| [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses |
-| [formation.md](formation.md) | forming and joining without ever making a second cluster |
-| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts |
-| [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank |
-| [placement.md](placement.md) | where replicas and leaders go |
-| [archive.md](archive.md) | one cut through all logs, and restoring to a time |
-| [backup.md](backup.md) | online backup, and restoring into a new cluster |
-| [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore |
-| [backup-holds.md](backup-holds.md) | saving each partition as it was at a backup's start |
-| [transport.md](transport.md) | the loop, sockets, threads and the allocator |
+| Replication and the cluster | Decides | State |
+|---|---|---|
+| [log.md](log.md) | atomic batches, dropping segments, and the proof of a whole disk | Current |
+| [replication.md](replication.md) | heartbeats, snapshots and cutting the log | Current |
+| [small-writes.md](small-writes.md) | spare followers, shared syncs and batched applying | Current |
+| [failover.md](failover.md) | fitting an election inside a call's deadline | Current |
+| [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover | Current |
+| [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up | Current |
+| [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders | Current |
+| [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Current |
+| [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Current |
+| [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over | Current |
+| [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links | Current |
+| [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides | Current, but for promotions: see [doubt-and-swaps.md](doubt-and-swaps.md) |
+| [doubt-and-swaps.md](doubt-and-swaps.md) | whom doubt asks, moves by joint consensus, and the rescue from one disk | Current |
+| [waiting-for-the-operator.md](waiting-for-the-operator.md) | old copies and clones that no node can recognise | Current |
+| [what-a-rescue-forgets.md](what-a-rescue-forgets.md) | ids, columns and disks after the catalog went back | Current |
+| [catalog-changes.md](catalog-changes.md) | late changes, and a catalog that went back in time | Current |
+| [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens | Current, but for the status without a lease: see [status-without-a-lease.md](status-without-a-lease.md) |
+| [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses | Current |
+| [formation.md](formation.md) | forming and joining without ever making a second cluster | Current |
+| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current |
+| [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current |
+| [placement.md](placement.md) | where replicas and leaders go | Current |
+| [archive.md](archive.md) | one cut through all logs, and restoring to a time | Current, but for dates and copied clusters: see [undated-stretches.md](undated-stretches.md), [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) |
+| [undated-stretches.md](undated-stretches.md) | refusing times on which too few clocks agreed | Current |
+| [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) | keeping a copied cluster out of the original's archive | Current |
+| [stages-in-copies-and-purges.md](stages-in-copies-and-purges.md) | stages in backups, archives and purges | Current |
+| [status-without-a-lease.md](status-without-a-lease.md) | which tokens open the status while the catalog has no leader | Current |
+| [backup.md](backup.md) | online backup, and restoring into a new cluster | Current, but for sending writes again: see [archive.md](archive.md) |
+| [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore | Replaced by [archive.md](archive.md) |
+| [backup-holds.md](backup-holds.md) | saving each partition as it was at a backup's start | Replaced by [archive.md](archive.md) |
+| [transport.md](transport.md) | the loop, sockets, threads and the allocator | Current |
 
-| Testing | Holds |
+| Testing and measuring | Holds |
 |---|---|
 | [quick-tests.md](quick-tests.md) | running all tests as one graph |
 | [simulation.md](simulation.md) | how the simulator checks answers and replays a seed |
@@ -129,7 +145,8 @@ outline that was written before the code.
 | [class-comparison.md](class-comparison.md) | every probe and hold behind the table of classes and peers |
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [cost-of-0.7.md](cost-of-0.7.md) | 0.6.0 against the first stored tree and the tuned one, in turn on an idle machine |
-| [What the fixes of 0.8.0 cost](cost-of-0.8.md) | Nothing that shows at 2,000 calls a second |
+| [cost-of-0.8.md](cost-of-0.8.md) | what the fixes of 0.8.0 cost: nothing that shows at 2,000 calls/s |
+| [upgrade-to-level-3.md](upgrade-to-level-3.md) | the upgrade from 0.8.0, tried with the real programs |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
 | [promise-check-0.4.md](promise-check-0.4.md) | the same for 0.4.0 |

@@ -1,67 +1,61 @@
 # Bugs
 
 One file for each bug: who found it, how it showed, its cause, the fix, its test, what that cost and what failed. The testers are
-models, and none had written the code that it tested. A tester is named by the part that it was given.
+models, and none had written the code that it tested. A tester is named by the part that it was given. A file tells of the code at its time, so a test that it names below its status may have gone with its mechanism.
+
+## The losses and wrong answers of 0.8.0
+
+Release 0.8.0 (305858cc) listed 41 bugs that lost data or gave a wrong answer, and three more were found later. A tester that had written none of the fixes read the test of each,
+and checked that it has the bug's scenario and asserts on rows, answers or the refusal. It added one test that was missing.
+
+| Rule | Ends |
+|---|---|
+| [A replacement is staged, then swapped](../staging.md) | half corrected files, and copies that emptied a table |
+| [A name is one file](../a-name-is-one-file.md) | rotated logs that lost rows, cut corrections, late pieces and miscounts |
+| [A rescue closes each table to its sources](../a-name-is-one-file.md#after-a-rescue) | doubled, revived and missing rows after a rescue |
+| A mirror has one writer, and is copied anew on doubt: [PostgreSQL](../postgres-copies.md), [Delta](../delta-mirrors.md) | erased rows of other writers, missed migrations and rewrites, merged keys |
+| [Only whole rows, and one order](../one-order-for-a-topic.md) | half transactions, stale long values, and tombstones that erased or revived rows |
+| Reading makes no exceptions | round floats, and Delta tables that S3 hides |
+| [Level 1 goes](../upgrade-to-level-3.md) | all that 0.8.0 had fixed only from level 2 on |
+| [Narrow longs](../narrow-longs.md), [earlier SDKs](../earlier-sdks.md), [paths](../path-values.md), [quotients](../exact-quotients.md) | wrong answers of services and SQL |
+| [Undated stretches](../undated-stretches.md), [adopted folders](../adopted-folders-and-the-archive.md) | archives that were misdated or taken over |
+
+- Two rest on the user's word: [a reused name](new-log-passes-for-a-grown-one.md), and [an old series from Spark](old-series-from-spark-is-stored-again.md).
+- Two ended because the promise changed: [a reject removes its row](moved-row-vanishes-on-a-later-reject.md), and [one file is corrected in two steps](half-corrected-file-is-counted.md).
+- 50 tests had an expected failure. 38 now pass under their names, with the right result or a refusal. One became a test of its limit. 11 still fail as expected: four for limits, and seven for the refusals, the memory, the disk space and the forgotten archive below.
+
+| Limit | Test of what does hold |
+|---|---|
+| A row that moves can be missed or doubled | `test_rows_that_trade_partitions_leave_with_their_transaction`, `test_a_move_waits_for_a_partition_that_is_away` |
+| A `key` function may join by another column | `test_a_join_by_another_column_is_right_or_refused[a_card_a_shop]` |
+| A reboot beside a gone node waits for the operator | `test_a_group_serves_after_a_reboot_while_one_node_is_gone` |
+| A write with a key needs that key's partition | `test_a_write_whose_keys_partition_is_down_stores_nothing_and_may_be_repeated` |
+| A virtual column stops PostgreSQL's updates | `test_a_virtual_column_in_the_identity_is_refused_unpublished` |
 
 ## Open
 
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
-- [After a rescue, a deleted file with keys counts as having lost its record](deleted-file-stops-after-a-rescue.md)
-- [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
-- [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
-- [A function that joins by another column than the partition key is published](key-function-joins-by-another-column.md)
-- [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
-- [A topic that lags behind the table erases rows that were made again](lagging-mirror-loses-reborn-rows.md)
-- [A late repeat of the watch lets a truncation erase a new source's rows](late-watch-erases-a-loaded-file.md)
-- [After a rescue, a file with keys counts as already there though its replaced values were lost](lost-correction-is-already-there.md)
-- [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
-- [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
-- [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
-- [`--copy-again` empties the table and then asks for `upgrade finish`](new-copy-empties-and-then-waits-for-the-finish.md)
-- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
-- [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
-- [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
-- [A pipe calls rows that it has just stored "already there"](racing-pipes-miscount.md)
-- [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
-- [Logs that are only renamed lose opening rows](renamed-logs-lose-their-openings.md)
-- [A restart of PostgreSQL asks for a new copy because of an old reject](restart-stops-for-an-old-reject.md)
-- [A round float of Parquet gains digits in an integer column](round-float-gains-digits.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
-- [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
-- [Two restarted nodes date the archive by the slower clock](two-restarted-clocks-misdate-the-archive.md)
-- [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
-- [Under an unstated identity, a repeated delete of Debezium erases a newer row](unstated-identity-drops-a-deletes-version.md)
-- [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed in part
 
-- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
-- [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
-- [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
-- [While a correction was cut, other commands did not know of its old rows](cut-correction-orphans-old-rows.md)
-- [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [Once a node is dead, a call with many windows gets `422`](dead-node-puts-windows-over-memory.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
-- [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
-- [Reads of one partition key showed half of a transaction of PostgreSQL](half-a-transaction-in-one-partition.md)
-- [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
-- [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
-- [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
-- [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
-- [After an upgrade, a load doubles a Delta file whose log gives its partition time with a zone](logged-zone-doubles-after-an-upgrade.md)
 - [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
-- [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
-- [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
-- [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
 - [A rescue forgot the archive in silence](rescue-forgets-the-archive-in-silence.md)
-- [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
-- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [A stale message brought back a row that a tombstone had deleted](tombstone-forgets-the-stored-version.md)
+
+## Limits
+
+- [A function that joins by another column than the partition key is published](key-function-joins-by-another-column.md)
+- [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
+- [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
+- [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
+- [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed
 
@@ -72,6 +66,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [An exported CSV that was loaded through a link kept its apostrophes](a-link-to-an-export-keeps-apostrophes.md)
 - [Nothing showed that a node lacked the archive's key](a-missing-key-shows-only-at-a-failover.md)
 - [A new column stops a live follower of a compacted, transactional topic](a-new-column-stops-a-transactional-topic.md)
+- [A repeated message after a gap lowers a row's version](a-repeat-after-a-gap-lowers-a-version.md)
 - [A connector's restart stops the follower of flattened rows](a-repeated-flattened-log-stops-the-follower.md)
 - [With a retention, a moved flattened row vanishes in silence](a-retention-hides-a-flattened-move.md)
 - [An idle, ended or newly copied source forgets its options](a-source-forgets-its-options.md)
@@ -148,12 +143,14 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A short stop on a compacted topic left rows that the source did not have](compaction-leaves-old-values.md)
 - [A compaction of a whole Delta table stops the first load of a partition](compaction-of-a-new-day-is-refused.md)
 - [A compacted Delta file that begins with one named source doubles the others](compaction-passes-for-growth.md)
+- [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
 - [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
 - [Three figures of the console did not say what they left out](console-hides-what-it-leaves-out.md)
 - [The console showed false figures without a warning](console-shows-false-figures.md)
 - [The console named times that a deleted archive could not restore](console-vouches-for-a-deleted-archive.md)
 - [`row` could not read a constant `Map` at namespace scope](constant-map-traps-in-row.md)
+- [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [A renamed table cannot be copied again after `--end`](copy-again-refused-after-end-and-rename.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
@@ -164,7 +161,9 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After a crash, the Kafka follower rejected good updates of a row that had come whole](crash-keeps-a-rejects-mark.md)
 - [A node in a crash loop is never replaced](crash-loop-is-never-replaced.md)
 - [Of two routes that cross, the later one took over](crossing-routes-change.md)
+- [While a correction was cut, other commands did not know of its old rows](cut-correction-orphans-old-rows.md)
 - [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
+- [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
 - [One cut link to the catalog's leader stopped expiry and evicted a healthy node](cut-link-evicts-a-node.md)
 - [One cut link stops the repair of a dead node, a drain or a growth, and `status` says to wait](cut-link-stops-repairs-and-drains.md)
@@ -189,6 +188,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Debezium's times without a zone were stored as UTC, in spite of `--timezone`](debezium-times-ignore-the-zone.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
+- [After a rescue, a deleted file with keys counts as having lost its record](deleted-file-stops-after-a-rescue.md)
 - [`table delete --source` leaves rows that brought their numbers to 0.7.0](deleted-old-source-keeps-rows.md)
 - [`table delete --source` kept no versions](deleted-source-keeps-no-versions.md)
 - [`table delete --source` leaves the rows that brought their own numbers](deleted-source-keeps-numbered-rows.md)
@@ -219,6 +219,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A drain waits without saying why, if a death leaves too few nodes](drain-waits-without-a-reason.md)
 - [A drained node kept the rows that it had set aside](drained-node-keeps-what-it-set-aside.md)
 - [After any rescue, `load` brought back an erased row of a followed file](earlier-rescue-brings-a-row-back.md)
+- [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)
 - [A write without a key still applied if its client hung up within 250 ms](early-hang-up-goes-unnoticed.md)
 - [A correction in a new column was dropped as already there](edit-of-a-gained-column.md)
 - [An edit undoes an update if the file has `_row`](edit-undoes-an-update-of-a-numbered-row.md)
@@ -250,6 +251,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)
 - [An expiry that followed a drop counted as a fault of the replica](expiry-after-a-drop-is-a-fault.md)
 - [An export that was switched to a repartitioned cluster had half of the rows, some twice](export-across-a-restore-mixes-partitions.md)
+- [A dropped expression, or many new labels, stop a follower needlessly](expression-or-many-labels-stop-a-follower.md)
 - [`least` and `greatest` gave the other zero than DuckDB](extreme-of-two-zeros.md)
 - [A checkpoint that was written and not stored left deleted rows and erased results for good](failed-checkpoint-leaves-files.md)
 - [A `declare-lost` that had failed still counted towards a rescue, and acknowledged rows were lost](failed-declaration-ousts-a-running-node.md)
@@ -268,10 +270,12 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file that only looks rotated is stored again](file-only-looks-rotated.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
+- [Filling a new column used up the source's next version](fill-uses-up-a-version.md)
 - [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
 - [A running follower asks for an `upgrade finish` that has been run](finished-upgrade-still-stops-a-follower.md)
 - [A first send got `409 repeated_body`](first-body-is-called-a-repeat.md)
 - [With a frozen node, a backup's first moment lasted seconds, and sending writes again undid some](first-moment-of-seconds.md)
+- [`status` gave a first time that could not be restored](first-time-of-a-damaged-archive.md)
 - [A flattened row with a placeholder is dropped if its key has changed](flattened-move-drops-its-row.md)
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [A float that a query had printed did not find its row](float-constant-misses-its-row.md)
@@ -297,6 +301,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`follow` stopped at the first append to a Delta table](follower-stops-at-a-delta-append.md)
 - [A follower waits without end for a place that PostgreSQL's log has lost](follower-waits-for-a-lost-place-in-the-log.md)
 - [Followers did not notice changes that a rescue had lost](followers-miss-a-rescue.md)
+- [Under a role for one prefix, `load` stores deleted rows of a Delta table](forbidden-listing-hides-a-delta-table.md)
 - [A disk that every catalog has forgotten cannot be declared lost](forgotten-disk-cannot-be-declared-lost.md)
 - [A database that was forgotten and followed again kept its deleted rows](forgotten-source-keeps-deleted-rows.md)
 - [Two files shared their first rows if the last common row had been erased](fork-after-an-erased-row.md)
@@ -331,6 +336,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A growing file leaves half a line as a row of its own](half-a-line-becomes-a-row.md)
 - [`load` stored half a line of another user's file](half-a-line-of-another-users-file.md)
 - [`load` stored half of a quoted value](half-a-quoted-value-is-stored.md)
+- [Reads of one partition key showed half of a transaction of PostgreSQL](half-a-transaction-in-one-partition.md)
+- [Calls count a file whose correction was cut short](half-corrected-file-is-counted.md)
 - [A half-open connection to PostgreSQL hangs the follower](half-open-postgres-hangs-the-follower.md)
 - [A preferred leader that reaches no majority keeps its group without a leader](hand-over-to-a-node-without-majority.md)
 - [Three harmless migrations stop a follower of PostgreSQL](harmless-migrations-stop-a-follower.md)
@@ -383,6 +390,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A kill hides a flattened row that was lost](kill-hides-a-missing-row.md)
 - [A `TallyVia` took its labels from a half-copied table](labels-come-from-half-a-copy.md)
 - [The lag stayed at a second behind an open transaction](lag-hides-an-open-transaction.md)
+- [A topic that lags behind the table erases rows that were made again](lagging-mirror-loses-reborn-rows.md)
 - [At 1,200 partitions a large file could never be deleted from a table without a key](large-deletion-never-ends.md)
 - [Many large reads of rows caused elections](large-row-reads-cause-elections.md)
 - [A large write was refused beside any small one, and a large read never ended on a slow link](large-writes-and-reads-starve.md)
@@ -390,9 +398,11 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A column that was followed late, or added with a default, stayed null](late-column-stays-null.md)
 - [A drop that got 503 took effect after its deadline, and erased rows acknowledged since](late-drop-erases-later-rows.md)
 - [Calls missed 17 s or more after a burst, as paused nodes took their partitions back](late-hand-back-prolongs-a-burst.md)
+- [A late piece of a killed load undid its repeat, and a deletion did not stop a load of rows with keys](late-piece-undoes-a-repeated-load.md)
 - [After the first rare row, a right `additive` stage misses every deadline for good](late-plain-run-asks-for-no-check.md)
 - [A deposed writer's late put kept purged rows in the archive](late-put-outlasts-a-purge.md)
 - [A keeper that had stood still removed the blocks of a new archive](late-sweep-empties-a-new-archive.md)
+- [A late repeat of the watch lets a truncation erase a new source's rows](late-watch-erases-a-loaded-file.md)
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [Work that missed its deadline was not counted as load](late-work-is-no-load.md)
 - [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
@@ -403,6 +413,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
 - [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
+- [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
 - [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
 - [`LIMIT` changed which of two nearly equal averages came first](limit-changes-the-order-of-averages.md)
 - [A dead connection hangs the follower of a limited role](limited-role-hangs-on-a-dead-connection.md)
@@ -415,6 +426,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`--live-files` loses a partition value where S3 forbids listing the log](live-files-skip-an-unlisted-log.md)
 - [A `load` that waited through a restore reported success and lacked rows](load-across-a-restore-loses-rows.md)
 - [A load after an interrupted deletion stored nothing](load-after-a-cut-deletion.md)
+- [After a rescue, a repeated load brings deleted rows with keys back](load-after-a-rescue-revives-keys.md)
 - [`load` ended well on a gateway's own JSON](load-believes-a-gateway.md)
 - [A large load outruns a healthy archive](load-breaks-a-healthy-archive.md)
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
@@ -428,6 +440,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A log that is begun and rotated between two loads loses its opening rows](log-between-two-loads-loses-rows.md)
 - [A follower stops if a log is copied and truncated just after its scan](log-is-truncated-after-the-scan.md)
 - [A log that is packed to a reused name loses its opening rows](log-packed-to-a-reused-name-loses-rows.md)
+- [After an upgrade, a load doubles a Delta file whose log gives its partition time with a zone](logged-zone-doubles-after-an-upgrade.md)
 - [Every lone call misses its deadline while more than eight hosts are out of reach](lone-call-waits-for-a-silent-zone.md)
 - [A reducer that tests a `Min` and then reads the `Max` of the same values fails when there are none](lone-stand-in-traps-min-and-max.md)
 - [A lone call with many large windows scans until its deadline](lone-windows-never-answer.md)
@@ -439,6 +452,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The look for an old reading of a Parquet file stored a row](look-for-an-old-reading-stores-a-row.md)
 - [The pieces of an unpublished answer never expired in a quiet group](loose-pieces-never-expire.md)
 - [Damage to a block that the last base shares brought no new base](lost-block-is-called-restorable.md)
+- [After a rescue, a file with keys counts as already there though its replaced values were lost](lost-correction-is-already-there.md)
 - [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
 - [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
@@ -461,20 +475,26 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A moved file was stored again under other options](moved-file-doubled.md)
 - [While one disk is full, nodes with room keep deleted rows in replicas that have moved, and the full node copies them back](moved-replica-keeps-deleted-rows-beside-a-full-disk.md)
 - [A moved row takes a stale long text, or another row's](moved-row-takes-a-wrong-text.md)
+- [A moved row vanishes when a later update of it is rejected](moved-row-vanishes-on-a-later-reject.md)
 - [A move never ended if its destination died, was drained or was full](moves-stick-on-bad-destinations.md)
 - [Moves to a disk stall for a minute after a `declare-lost` of it that was never recorded](moves-wait-for-an-unrecorded-declaration.md)
 - [`load` skipped a named object of S3 that was also a folder](named-object-is-skipped.md)
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
 - [An export as NDJSON printed `_digest` without quotes](ndjson-exports-a-bare-digest.md)
+- [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
 - [A constant `-0.0` gave wrong answers while two releases ran together](negative-zero-in-a-rolling-upgrade.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
 - [A file that is loaded again after its table gained a column is doubled](new-column-doubles-numbered-rows.md)
 - [After a rescue that forgets a change of a table, the next change never reaches the partitions](new-column-gets-a-forgotten-id.md)
 - [With `--rejects`, messages that use a column just added are set aside](new-column-rejects-good-messages.md)
 - [A new column's values are missed if it had the name of a dropped one](new-column-under-a-dropped-name.md)
+- [`--copy-again` empties the table and then asks for `upgrade finish`](new-copy-empties-and-then-waits-for-the-finish.md)
 - [A new label or a scratch column stops a follower needlessly](new-label-or-scratch-column-stops-a-follower.md)
+- [A follower misses the renaming of a label that it never saw](new-label-renamed-is-missed.md)
 - [Good changes are rejected after two new labels](new-labels-reject-good-changes.md)
 - [The job for rotated logs takes a new log for a copy of a short old one](new-log-is-taken-for-a-copy.md)
+- [A new log that begins with all rows of its predecessor loses them](new-log-passes-for-a-grown-one.md)
+- [A follower's publication stops the updates of a new partition that has no primary key](new-partition-without-an-identity-cannot-be-updated.md)
 - [After a rescue, a new principal's keyed rows count as duplicates of a forgotten one's](new-principal-gets-a-forgotten-ordinal.md)
 - [After a rescue of the catalog, a new principal has the keys and results of a forgotten one](new-principal-takes-a-forgotten-id.md)
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
@@ -500,6 +520,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A node with an old catalog gave final answers from it](old-catalog-gives-final-answers.md)
 - [One start beside the old compiler kept a service down for good](old-compiler-poisons-remade.md)
 - [An old copy of an only node is served without a reboot if it lies at another path](old-copy-at-another-path.md)
+- [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
 - [The repeat of a deletion by content that b4b186c took deleted rows that were loaded since](old-deletion-after-a-new-column.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
 - [A Debezium command of 0.7.0 silently lost the versions of its deletes](old-feed-drops-the-versions-of-deletes.md)
@@ -512,6 +533,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [After the finish, 0.7.0 could not restore an archive to a time before the upgrade](old-program-cannot-read-the-way-back.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
+- [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
 - [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
 - [A node that could dial but not be dialled took no writes](one-way-link-stops-writes.md)
@@ -557,6 +579,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A proposed schema changes values, or does not hold the rows](proposal-changes-values.md)
 - [`--propose-schema` merges 4599.1 and 4599.10 after 4,096 other codes](proposal-merges-late-codes.md)
 - [A test's cut between two nodes leaves one of their connections whole](proxied-cut-leaves-a-connection.md)
+- [A proxy that decodes the path changes a route's `{name}`](proxy-decodes-the-path.md)
 - [Changes were lost while a table was out of its publication](publication-gap-is-passed-over.md)
 - [On PostgreSQL 18, a follower made the source's own updates fail](publication-stops-the-sources-updates.md)
 - [A purge that did not fit left its half copy, which stopped the archive](purge-fills-the-archive-disk.md)
@@ -582,6 +605,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A keyed query is replayed after the right to read was taken away](query-is-replayed-without-the-right.md)
 - [A quote in a column's name turned off the looks for a long file's later pieces](quote-in-a-name-hides-a-fork.md)
 - [A quoted time beside a date lost a day, and `least` compared quoted numbers as text](quoted-constants-get-the-wrong-type.md)
+- [A quotient of decimals was rounded as a float](quotient-rounds-as-a-float.md)
+- [A pipe calls rows that it has just stored "already there"](racing-pipes-miscount.md)
 - [A raised compaction lag hides an earlier compaction](raised-compaction-lag-hides-a-gap.md)
 - [Under lowered caps, a ranking fits on six nodes and not on one](ranking-fits-on-six-nodes-only.md)
 - [A table keeps values that a crash of PostgreSQL has undone](read-ahead-survives-a-crash.md)
@@ -614,6 +639,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`%` on an `Int128` does not link](remainder-of-128-bits-does-not-link.md)
 - [Nodes that left long ago make `declare-lost` fail just after an upgrade](removed-nodes-block-declare-lost.md)
 - [After a restart, long-removed nodes held up revocations and declare-lost](removed-nodes-hold-up-revocations.md)
+- [Logs that are only renamed lose opening rows](renamed-logs-lose-their-openings.md)
 - [A renamed table became a second source, and deleted rows stayed](renamed-table-becomes-a-second-source.md)
 - [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
 - [After a shared certificate had expired, the advice of `status` took the renewed node out of service](renewed-node-refuses-its-peers.md)
@@ -641,6 +667,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
+- [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)
+- [A file whose record a rescue has lost is stored again](rescue-loses-a-record.md)
 - [A cut-off node can be made to give up two nodes that others still hear](rescue-past-nodes-that-others-hear.md)
 - [After a rescue, a feed could be neither ended nor copied again](rescue-puts-a-feed-behind-its-partitions.md)
 - [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
@@ -671,6 +699,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
 - [Two restarts within a truncation erased another source's rows](restart-in-a-truncation-erases-a-loaded-file.md)
+- [A restart of PostgreSQL asks for a new copy because of an old reject](restart-stops-for-an-old-reject.md)
 - [A restart beside a stopped node made a fast clock the agreed one](restart-tips-the-archive-to-a-fast-clock.md)
 - [An archive that is started again in its folder keeps rows that were purged meanwhile](restarted-archive-keeps-purged-rows.md)
 - [A restore of PostgreSQL between two tries of a copy leaves rows that it has lost](restore-between-two-tries-keeps-lost-rows.md)
@@ -715,6 +744,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The rotation job lost a packed file's last row](rotated-file-loses-last-row.md)
 - [A rotation of packed logs stops a follower with "the compressed file is damaged"](rotated-packed-log-is-called-damaged.md)
 - [The job for rotated logs stops if logs open with the same row](rotation-stops-at-an-equal-first-row.md)
+- [A round float of Parquet gains digits in an integer column](round-float-gains-digits.md)
 - [A correction adds a row if jq or JavaScript has rounded its `_digest`](rounded-digest-invents-a-row.md)
 - [A top that fits its cap on keys got a final `422` from its rounds while a node was away](rounds-of-a-top-pass-its-cap-on-keys.md)
 - [A row of CSV with only spaces was dropped in silence](row-of-spaces-is-dropped.md)
@@ -739,6 +769,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [Two separate `declare-lost` commands add up to the rescue of a partition](separate-declarations-add-up.md)
 - [A 32-bit `long` wrapped, and reads out of bounds gave numbers](services-are-unchecked.md)
 - [What a node set aside as damaged keeps deleted rows until a purge](set-aside-files-stay.md)
+- [A compaction within 5 s behind a live follower is taken for a transaction](short-compaction-gap-is-missed.md)
 - [A rotation by copy and truncation took rows back](short-copy-of-a-log.md)
 - [A node whose disk is below its reserve keeps deleted rows for as long as that lasts](short-disk-keeps-deleted-rows.md)
 - [A full node never heard of a drop, and a repair needed room for two copies](short-disk-takes-no-copy.md)
@@ -771,6 +802,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)
 - [Timing decides whether a call with many windows is refused for good](spare-capacity-refuses-a-call.md)
 - [A call that fits `call_bytes` gets a final `422` while two nodes stand in for one](split-shares-pass-call-bytes.md)
+- [SQL cut names to 63 bytes](sql-cuts-long-names.md)
 - [A node with a stale catalog vouched for an old copy, though the seeds were right](stale-node-vouches-for-an-old-copy.md)
 - [A short stall of one cell gave a final `422` to a call that fits `call_bytes`](stalled-cell-gives-final-budget.md)
 - [A keyed insert is stored twice if the restore's own admin is put between its first use and its repeat](stand-in-admin-doubles-a-repeat.md)
@@ -819,6 +851,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [`std::to_string` of a double built, but could not be deployed](to-string-imports-files.md)
 - [After a restore, a token that was asked for under its earlier key got `200` and did not work](token-key-after-a-restore.md)
 - [A token without rights saw values of rows and exact counts](tokens-without-rights-see-rows.md)
+- [A stale message brought back a row that a tombstone had deleted](tombstone-forgets-the-stored-version.md)
 - [A tombstone deletes another row than its own](tombstone-key-ignores-the-zone.md)
 - [Tombstones stopped a restarted follower at every start](tombstones-stop-a-restarted-follower.md)
 - [The top of each group was refused once nodes were added](top-of-each-group-stops-fitting-on-more-nodes.md)
@@ -852,6 +885,8 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A file is stored again if its earlier reading differed in two ways](two-old-readings-double-a-file.md)
 - [Two passes that choose candidates for the next round are refused as a wrong join](two-passes-are-taken-for-a-self-join.md)
 - [After two rescues from one copy of a disk, a new table has the rows of a forgotten one](two-rescues-skip-the-same-ids.md)
+- [Two restarted nodes date the archive by the slower clock](two-restarted-clocks-misdate-the-archive.md)
+- [Two text keys of PostgreSQL become one row](two-texts-become-one-key.md)
 - [After a restore, two wrong clocks of six overwrote live rows](two-wrong-clocks-of-six.md)
 - [A follower misses a new type that needs no rewrite](type-change-without-a-rewrite-is-missed.md)
 - [A question that nobody answers lapses at the next rotation](unanswered-question-lapses.md)
@@ -870,6 +905,7 @@ models, and none had written the code that it tested. A tester is named by the p
 - [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
+- [Under an unstated identity, a repeated delete of Debezium erases a newer row](unstated-identity-drops-a-deletes-version.md)
 - [A row whose move 0.7.0's follower had half done was doubled](upgrade-doubles-a-half-moved-row.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [An upgrade step doubled rotated logs](upgrade-note-doubles-rotated-logs.md)

@@ -1,6 +1,6 @@
 # A function that joins by another column than the partition key is published
 
-**Status:** Open. Detection was tried and withdrawn, and no exact rule can exist.
+**Status:** A limit, which stays. Detection was tried and withdrawn, and no exact rule can exist.
 
 **Found by:** a tester of the known issues, at 3032c238.
 

@@ -1,6 +1,6 @@
 # `--live-files` loses a partition value where S3 forbids listing the log
 
-**Status:** Fixed, wherever the role [can see that there is a log](forbidden-listing-hides-a-delta-table.md).
+**Status:** Fixed, as is the case of a role that [cannot see that there is a log](forbidden-listing-hides-a-delta-table.md).
 
 **Found by:** reading [an earlier fix](live-files-lose-a-partition-value.md).
 

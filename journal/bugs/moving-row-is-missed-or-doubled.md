@@ -1,6 +1,6 @@
 # A call or an export misses or doubles a row that moves between partitions
 
-**Status:** Open. Asking again was tried, and does not work.
+**Status:** A limit, which stays: partitions share no timestamp. Asking again was tried, and does not work.
 
 **Found by:** a tester of the known issues, at 3032c238.
 

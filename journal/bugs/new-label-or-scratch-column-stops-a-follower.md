@@ -1,6 +1,6 @@
 # A new label or a scratch column stops a follower needlessly
 
-**Status:** Fixed, but for [a label in the primary key](new-label-renamed-is-missed.md).
+**Status:** Fixed, as is the case of [a label in the primary key](new-label-renamed-is-missed.md).
 
 **Found by:** a reviewer of earlier fixes.
 

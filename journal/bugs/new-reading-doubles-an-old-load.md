@@ -1,6 +1,6 @@
 # A file that an earlier release loaded doubles when it is read in a new way
 
-**Status:** Fixed, but for files [whose first rows have gone](old-reading-doubles-after-expiry.md)
+**Status:** Fixed, as is the case of files [whose first rows have gone](old-reading-doubles-after-expiry.md).
 
 **Found by:** the loading fix tester, in the fix of [folder columns](folder-columns-are-lost.md) and [Parquet
 values](parquet-values-are-changed.md)

@@ -1,6 +1,6 @@
 # A topic that is read anew erases a row that was made again and then updated by a client
 
-**Status:** Fixed, with its limits. A table has [one order](../one-order-for-a-topic.md), so a delete has its own version in every reading. See `test_a_new_reading_keeps_a_reborn_row_that_a_client_updated`. The rest of this page is as of 305858cc.
+**Status:** Fixed, and so are the limits below. A table has [one order](../one-order-for-a-topic.md), so a delete has its own version in every reading. See `test_a_new_reading_keeps_a_reborn_row_that_a_client_updated`. The rest of this page is as of 305858cc.
 
 **Found by:** a tester of the followers' fixes.
 

@@ -1,6 +1,6 @@
 # If one node is gone and another reboots, their groups serve nothing until `declare-lost`
 
-**Status:** Open. No safe fix exists.
+**Status:** A limit, which stays. No safe fix exists.
 
 **Found by:** the `promises` tester, at b4b186c.
 

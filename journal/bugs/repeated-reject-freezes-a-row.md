@@ -1,6 +1,6 @@
 # A reject that was read twice held up the updates of a row that had come whole
 
-**Status:** Fixed, with its limits. [Only whole rows are stored](../one-order-for-a-topic.md), so a reject marks no key. See `test_a_reject_removes_its_row_only_from_a_mirror`. The rest of this page is as of 305858cc.
+**Status:** Fixed, and so are the limits below. [Only whole rows are stored](../one-order-for-a-topic.md), so a reject marks no key. See `test_a_reject_removes_its_row_only_from_a_mirror`. The rest of this page is as of 305858cc.
 
 **Found by:** the tester of the Kafka fixes.
 

@@ -1,6 +1,6 @@
 # A rescue said that tokens had ended when none had
 
-**Status:** Fixed
+**Status:** Fixed. Since 0.9.0 no cluster works at level 1, so a rescue always ends the tokens unless told otherwise. See `test_a_revoked_token_declares_no_disk_lost`. The rest of this page describes 305858cc.
 
 **Found by:** the reviewer of the archive and access fixes.
 

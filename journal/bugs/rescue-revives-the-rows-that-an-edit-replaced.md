@@ -1,6 +1,6 @@
 # After a rescue, a table kept rows of both versions of an edited file
 
-**Status:** Fixed in 0.9.0. [A rescue closes each table to its files](../a-name-is-one-file.md#after-a-rescue), whatever level made the edit, and `--if-changed=edited` has gone. See `test_lost_rows_are_not_called_stored`. The rest of this page describes 305858cc.
+**Status:** Fixed in 0.9.0. [A rescue closes each table to its files](../a-name-is-one-file.md#after-a-rescue), whatever level made the edit, and `--if-changed=edited` has gone. See `test_rows_whose_deletion_was_undone_do_not_outlast_a_replacement`. The rest of this page describes 305858cc.
 
 **Found by:** the tester of the fixes to rescues and archives.
 

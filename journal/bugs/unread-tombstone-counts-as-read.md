@@ -1,6 +1,6 @@
 # A tombstone that nobody had read counted as read, and its row stayed
 
-**Status:** Fixed, with its limits. A table has [one order](../one-order-for-a-topic.md), and no tombstone is judged by what has been read. See `test_an_unread_repeat_of_the_stored_version_revives_no_row`. The rest of this page is as of 305858cc.
+**Status:** Fixed, and so are the limits below. A table has [one order](../one-order-for-a-topic.md), and no tombstone is judged by what has been read. See `test_an_unread_repeat_of_the_stored_version_revives_no_row`. The rest of this page is as of 305858cc.
 
 **Found by:** the tester of the Kafka fixes.
 

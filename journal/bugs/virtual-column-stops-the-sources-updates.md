@@ -1,6 +1,6 @@
 # A follower's publication stops the updates of a table with a virtual column
 
-**Status:** Open for a column that is added later. Fixed for one that is there at the start.
+**Status:** A limit, which stays, for a column that is added later. Fixed for one that is there at the start.
 
 **Found by:** the reviewer of the PostgreSQL fixes.
 
