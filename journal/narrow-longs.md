@@ -1,0 +1,47 @@
+# A `long` of 32 bits
+
+A service is written where `long` and `size_t` have 64 bits, and runs where they have 32. Signed overflow and implicit conversions already ended the call. But a cast, `sscanf` and
+arithmetic on `size_t` [cut numbers in silence](bugs/library-cuts-numbers-to-a-long.md). 305858cc is the last commit that lets them.
+
+## Casts and `scanf`
+
+| Option | Outcome |
+|---|---|
+| Guests of 64 bits | The cure, but Debian has no C++ library for wasm64, and every access would need a bounds check |
+| A check of casts at run time | Clang has none. It would let `static_cast<size_t>(k)` through where `k` is small, which is the usual case |
+| A plugin for clang | No second parse, but 650 MB of headers and libraries to build it |
+| `clang-query` beside each compilation | Chosen. It adds 160 KB to the bundle, since it shares clang's libraries |
+
+For the risk service it takes 3.8 s of CPU beside the compiler's 7. The two run at once. Four alternating builds of a changed source, on four cores of a busy machine:
+
+| | Wall, s | CPU, s |
+|---|---|---|
+| 0.8.0 | 8.1, 7.2, 7.4, 10.4 | 7.7, 6.9, 7.0, 10.0 |
+| With the check | 8.0, 8.1, 10.4, 11.2 | 11.4, 10.9, 13.8, 15.8 |
+
+No example had such a cast. Seven of the tests' services did, each to index or size by an argument. They now use `exact_cast`, which was added for them.
+
+## Arithmetic
+
+Clang 19 checks unsigned overflow for all types or none, and every hash would trip it. But its handler may return, and is told the type's name, which tells `unsigned long` from `unsigned int`.
+The handlers are inlined, so that for other types the whole check folds away: a hash in `uint32_t` and `uint64_t` compiles without a branch or a call.
+
+The first try did not fold. It passed the address of the check's data to the function that fails, so the compiler could not take those data for constant, and the risk service had 248 more calls of `strlen`.
+With the file and line passed by value it has 4 more, and has grown from 519 to 536 KB. Its seven `row` functions have as many instructions as before. `risk_bench` gave `/summary` 3.1 to 5.2 ns a row before and 3.5 to 5.2 after,
+in six alternating runs on a machine too busy to tell them apart.
+
+Right programs wrap a `size_t` too, and the handler sees only 32 bits of each operand:
+
+| Wraps | Rule | Why |
+|---|---|---|
+| `i-- > 0`, `size() - 1` | A difference is not checked | It wraps on every machine. Where it becomes an `int64_t`, 64 bits give -1 and 32 give 4,294,967,295, so `build` refuses that |
+| `s.rfind('/') + 1` | The greatest value plus 1 passes | A total that stands at exactly 4,294,967,295 and gains exactly 1 looks the same |
+| `v[i + step]` | A second operand within 65,536 of 2^32 passes | It is a negative number. A true one of that size looks the same |
+| `h * 31 + x` in a hash of the service's own | The call ends, and says to use `uint32_t` | Nothing tells it from a total. The library's own hashes are exempt |
+
+Still unseen are those two look-alikes, bits that a shift pushes out, a difference that is kept in a `size_t` and widened later, and the cast of an enum of 64 bits.
+
+## Wrong guesses
+
+The first query compared types by name, and missed `const int64_t n = v.size() - 3`, where the conversion's own type is `const`. A script with a mistake makes `clang-query` print nothing, so `build` takes only
+"0 matches" for a pass.
