@@ -123,8 +123,9 @@ KEPT = {
     ),
     "hash_of_64_bits": ("uint64_t h = -fees.size(); return json(h * h * h + ~0ULL);", ((2**32 - 2) ** 3 - 1) % 2**64),
     "containers": (
-        """std::unordered_map<std::string, int> names; std::unordered_set<int64_t> ids; std::unordered_set<double> reals;
-        std::deque<uint64_t> queue; std::vector<bool> bits; std::bitset<200> set; std::string text; std::mt19937_64 draw;
+        """std::unordered_map<std::string, int> names; std::unordered_set<int64_t> ids;
+        std::unordered_set<double> reals; std::mt19937_64 draw;
+        std::deque<uint64_t> queue; std::vector<bool> bits; std::bitset<200> set; std::string text;
         for (int i = 0; i < 3000; ++i) {
           ++names[std::string(i % 100, 'x')], ids.insert(draw()), reals.insert(i / 7.0), set.set(i % 200);
           queue.push_front(draw()), bits.insert(bits.begin(), i % 2), text.replace(0, i % 3, "ab");
