@@ -77,10 +77,11 @@ Result<> forget(const SourceOptions& options) {
   return {};
 }
 
-bool is_there(const std::string& name) {
-  std::error_code ignored;
-  return std::ranges::any_of(load::spellings_of(name),
-                             [&](const std::string& path) { return std::filesystem::exists(path, ignored); });
+Result<bool> has_file(const std::string& name) {
+  for (const std::string& path : load::spellings_of(name)) {
+    if (TH_TRY(load::is_there(path))) return true;
+  }
+  return false;
 }
 
 std::string as_folder(const std::string& path) { return std::filesystem::path(load::whole_path(path)) / ""; }
@@ -94,12 +95,12 @@ Result<> rename(const SourceOptions& options) {
     const SourceRecord source = TH_TRY(load::find_named(client, table, options.from));
     if (source.feed) return fail(Code::bad_request, "usage", "{} is followed", load::shell_word(source.name));
     from = source.name;
-    const bool is_path = options.to.contains('/') || is_there(options.to);
+    const bool is_path = options.to.contains('/') || TH_TRY(has_file(options.to));
     to = is_path ? load::unpacked_name(load::whole_path(options.to)) : options.to;
     if (std::filesystem::is_directory(options.to))
       to = as_folder(options.to) + std::filesystem::path(from).filename().string();
   }
-  const load::Renaming renaming = TH_TRY(load::plan_renaming(TH_TRY(table.all_sources(client)), from, to, is_there));
+  const load::Renaming renaming = TH_TRY(load::plan_renaming(TH_TRY(table.all_sources(client)), from, to, has_file));
   TH_TRY(table.change_sources(client, renaming.changes));
   fmt::print("{}: {} renamed to {}{}\n", options.table, renaming.renamed, printable(to),
              renaming.left > 0 ? fmt::format(", {} left as their files have not moved", renaming.left) : "");

@@ -119,3 +119,12 @@ def test_the_deletion_of_a_source_keeps_the_versions_of_its_rows(cluster: Cluste
     cluster.cli("table", "delete", table, "--source", file)
     assert cluster.retrying("POST", f"/v1/tables/{table}/rows?on_conflict=replace", rows).ok()["inserted"] == 0
     assert load(cluster, table, file) == (1, 0)
+
+
+def test_a_list_of_keys_is_not_taken_for_the_file_that_had_them(cluster: Cluster, tmp_path: Path) -> None:
+    table, days = create_with(cluster), tmp_path / "days"
+    write(days / "01.csv", "k,id\n1,1\n")
+    write(days / "02.csv", "k,id\n1,2\n1,3\n")
+    load(cluster, table, days)
+    assert unload(cluster, table, write(tmp_path / "erase.csv", "k,id\n1,1\n1,3\n")) == 2
+    assert load(cluster, table, days) == (0, 3) and [row["id"] for row in stored(cluster, table)] == [2]

@@ -12,7 +12,7 @@ import pytest
 from harness import Cluster
 from small_tables import create_with, refusal, values
 from test_delta_logs import add, checkpoint, commit, put
-from tills import count
+from tills import count, erase, load
 
 
 class Bucket(ThreadingHTTPServer):
@@ -72,6 +72,16 @@ def test_a_key_with_two_slashes_is_refused(cluster: Cluster, bucket: Bucket) -> 
     bucket.objects = {"sales/a.csv": b"k,id,v\n1,1,1\n", "sales//2027/b.csv": b"k,id,v\n1,2,2\n"}
     assert "sales//2027/b.csv" in cluster.cli("load", table, "s3://lake/sales", check=False).stderr
     assert values(cluster, table) == []
+
+
+def test_a_rename_leaves_the_objects_that_have_not_moved(cluster: Cluster, bucket: Bucket) -> None:
+    table = create_with(cluster)
+    bucket.objects = {"sales/in/a.csv": b"k,id\n1,1\n", "sales/in/b.csv": b"k,id\n1,2\n"}
+    load(cluster, table, "s3://lake/sales")
+    erase(cluster, table, 1)
+    bucket.objects["sales/done/a.csv"] = bucket.objects.pop("sales/in/a.csv")
+    cluster.cli("source", "rename", table, "s3://lake/sales/in/", "s3://lake/sales/done/")
+    assert load(cluster, table, "s3://lake/sales") == (0, 2) and count(cluster, table) == 0
 
 
 def test_an_object_with_the_name_of_a_folder_is_loaded(cluster: Cluster, bucket: Bucket) -> None:

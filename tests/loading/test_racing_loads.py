@@ -12,7 +12,7 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster, Response, eventually, tallyhost
 from relay import relay
-from small_tables import create, refusal, stored
+from small_tables import create, create_with, refusal, stored, values
 from tills import (
     OTHER,
     PIECE_ROWS,
@@ -94,6 +94,20 @@ def test_a_slow_load_does_not_take_a_file_that_has_grown_for_a_changed_one(clust
     overtaken = before("/sources", 1, lambda: load(cluster, table, write(file, TILL_A + "1,bun\n")))
     assert "load it again" in load_through(cluster, overtaken, table, file)
     assert numbers(cluster, table) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(("rule", "more", "left"), [("reject", "1,2,7\n", [7]), ("replace", "1,1,7\n", [7])])
+def test_a_slow_load_of_rows_with_keys_undoes_nothing_that_came_after_their_growth(
+    cluster: Cluster, tmp_path: Path, rule: str, more: str, left: list[int]
+) -> None:
+    def overtake() -> None:
+        load(cluster, table, write(file, file.read_text() + more), f"--on-conflict={rule}")
+        if rule == "reject":
+            unload(cluster, table, write(tmp_path / "erase.csv", "k,id\n1,1\n"))
+
+    table, file = create_with(cluster, v="int64"), write(tmp_path / "a.csv", "k,id,v\n1,1,5\n")
+    said = load_through(cluster, before("/sources", 1, overtake), table, file, f"--on-conflict={rule}")
+    assert values(cluster, table) == left and "load it again" in said
 
 
 def test_a_file_that_takes_the_name_of_a_checked_one_is_not_read_in_its_place(cluster: Cluster, tmp_path: Path) -> None:

@@ -142,6 +142,8 @@ def test_a_pipe_has_a_new_name_each_time(cluster: Cluster) -> None:
     assert "1 inserted" in pipe("k,item\n1,bun\n", "--source=bakery")
     assert "1 inserted, 1 already" in pipe("k,item\n1,bun\n1,bun\n", "--source=bakery")
     assert len(sources(cluster, table)) == 3 and len(stored(cluster, table)) == 8
+    longer = "k,item\n" + "1,bun\n" * 3
+    assert "1 inserted, 2 already" in pipe(longer, pipe(longer).split("`")[1])
 
 
 def test_a_name_is_free_once_its_source_is_renamed(cluster: Cluster, tmp_path: Path) -> None:

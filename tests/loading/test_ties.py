@@ -3,8 +3,8 @@
 from pathlib import Path
 
 from harness import Cluster
-from small_tables import create, refusal, values
-from tills import REPLACE, load, write
+from small_tables import create, refusal, stored, values
+from tills import REPLACE, load, schema, write
 
 FILL = "--on-conflict=fill"
 COLUMNS = [{"name": name, "type": "int64", "nullable": name == "v"} for name in ("k", "id", "n", "v")]
@@ -44,3 +44,19 @@ def test_files_with_a_tie_replace_no_table(cluster: Cluster, tmp_path: Path) -> 
     write(file, "k,id,n,v\n1,1,2,5\n1,1,2,6\n")
     assert "keeps its old rows" in refusal(cluster, table, file, REPLACE, "--on-conflict=replace")
     assert values(cluster, table) == [7]
+
+
+def test_a_versioned_file_without_a_key_is_told_how_to_fill_a_column(cluster: Cluster, tmp_path: Path) -> None:
+    def versioned(*more: str) -> dict[str, object]:
+        columns = [{"name": "n", "type": "int64"}, *schema(*more)["columns"]]
+        return {**schema(), "columns": columns, "version_by": "n"}
+
+    table, file = create(cluster, versioned()), write(tmp_path / "a.csv", "k,item,n\n1,tea,1\n")
+    load(cluster, table, file)
+    cluster.create_table(table, versioned("note"))
+    write(file, "k,item,n,note\n1,tea,1,hot\n")
+    assert "were left out" in refusal(cluster, table, file, "--resend", "--on-conflict=replace")
+    said = cluster.cli("load", table, file).stderr
+    assert "new column" in said
+    cluster.cli(*said.split("`")[1].split()[1:])
+    assert load(cluster, table, file) == (1, 0) and [row["note"] for row in stored(cluster, table)] == ["hot"]

@@ -80,7 +80,7 @@ Result<Deleted> delete_numbered(Client& client, const RemoteTable& table, const 
   return Deleted{adopted + sent.totals.counts["deleted"], sent.totals.counts["stale"]};
 }
 
-// The records of all files with these keys go too, or their next loads would pass over the rows that have gone.
+// Other files with these keys keep their records, or their next loads would bring the rows back.
 Result<Deleted> delete_keyed(Client& client, const RemoteTable& table, const Sending& sending, const NamedFile& named,
                              SourceRecords related) {
   const CheckedFile& file = named.file;
@@ -91,9 +91,8 @@ Result<Deleted> delete_keyed(Client& client, const RemoteTable& table, const Sen
         "{}: it was loaded under other options ({}), which gave its rows other keys. Give those. Nothing was deleted",
         title_of(file.path()), spell_options(named.earlier->options));
   }
-  std::erase_if(related, [&](const SourceRecord& other) {
-    return other.name != named.name && !file.begins_with(other).value_or(false);
-  });
+  std::erase_if(related,
+                [&](const SourceRecord& other) { return unpacked_name(other.name) != unpacked_name(named.name); });
   for (SourceRecord& source : related) TH_TRY(table.begin_deletion(client, source));
   if (!named.earlier && !named.made_up_name && std::ranges::count(related, named.name, &SourceRecord::name) == 0) {
     related.push_back({.name = named.name, .deleting = true});

@@ -81,8 +81,7 @@ class Loader::Draft {
   Result<OpenFile> add(const NamedFile& named) {
     const Sighting seen = TH_TRY(look_at(named));
     const bool has_moved_on = seen.record && (!named.earlier || named.earlier->rows != seen.record->rows);
-    if (has_moved_on && seen.rows > 0 && seen.match.kind != Match::Kind::begins && (seen.numbered || choices_.follows))
-      return overtaken(named);
+    if (has_moved_on && seen.rows > 0 && seen.match.kind != Match::Kind::begins) return overtaken(named);
     const Plan plan = TH_TRY(plan_file(standing_, choices_, seen));
     OpenFile open{.file = &named.file, .passed_rows = plan.passed_rows};
     if (plan.passed_rows < named.file.passed_rows()) return overtaken(named);
@@ -157,14 +156,17 @@ class Loader::Draft {
     if (plan.action == load_again) record.facts.set(kLevel, &LoadFacts::replaced, {});
     record.position = plan.passed_rows;
 
-    const bool fills = choices_.resend && choices_.on_conflict == "replace";
+    // Rows that are sent again have their stored versions, and so replace nothing.
+    const bool has_versions = static_cast<bool>(loader_.table_->schema().version_by);
+    const bool fills = choices_.resend && choices_.on_conflict == "replace" && !has_versions;
     const bool lacks_values = plan.action != load_new && !fills &&
                               (record.facts->unstored_hash != 0 || TH_TRY(file.has_values_beyond(record)));
     if (lacks_values) {
-      print_note(
-          fmt::format("{}: its loaded rows have values in a new column. To store those, load it with --resend "
-                      "--on-conflict=replace",
-                      title_of(file.path())));
+      print_note(fmt::format("{}: its loaded rows have values in a new column. To store those, {}",
+                             title_of(file.path()),
+                             has_versions ? fmt::format("run `tallyhost table delete {} --source={}` and load it again",
+                                                        standing_.name, shell_word(record.name))
+                                          : "load it with --resend --on-conflict=replace"));
       if (file.rows() == record.rows) return {};  // Its record goes on saying which columns are stored.
     }
     record.facts.set(kLevel, &LoadFacts::unstored_hash, lacks_values ? 1U : 0U);

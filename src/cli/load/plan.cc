@@ -100,8 +100,9 @@ class Planner {
     if (!choices_.only_adds() || !has_grown || !match.reads_alike) return Plan{load_again};
     if (record.facts->skipped && choices_.on_conflict != "skip") {
       return refuse(
-          "it was loaded with --on-conflict=skip, so some of its first {0} rows may never have been stored. To go on "
-          "without those, give that again. To send all rows, with any that were deleted, give --resend",
+          "it was loaded with --on-conflict=skip or fill, so some of its first {0} rows may never have been stored. "
+          "To go on without those, give --on-conflict=skip. To send all rows, with any that were deleted, give "
+          "--resend",
           record.rows);
     }
     return Plan{load_rest, record.position};
@@ -136,11 +137,14 @@ class Planner {
       return refuse("it may have the old rows of {0}, whose correction has not ended. First load that with --resend",
                     shell_word(other.name));
     }
+    const std::string source = shell_word(other.name);
     return refuse(
-        "it begins like the source {0}, which was loaded with {1}. If that file has moved here, run `tallyhost source "
-        "rename {table} {0} {name}`, and give its options. If its rows are others, as from another till, give "
-        "--if-alike=other. A copy needs no load",
-        shell_word(other.name), spell_options(other.options));
+        "it begins like the source {0}, which was loaded with {1}. {2}, and give its options. If its rows are others, "
+        "as from another till, give --if-alike=other. A copy needs no load",
+        source, spell_options(other.options),
+        file_.is_pipe ? fmt::format("To go on with that source, add `--source={}`", source)
+                      : fmt::format("If that file has moved here, run `tallyhost source rename {} {} {}`", table_.name,
+                                    source, shell_word(file_.name)));
   }
 
   std::unexpected<Error> being_deleted(const SourceRecord& record) const {

@@ -94,6 +94,7 @@ TEST(PlanFile, RowsWithoutAKey) {
       {"pipe", "new 0"},
       {"empty", "skip 0"},
       {"alike", "! tallyhost source rename t /b.csv /a.csv"},
+      {"pipe alike", "! `--source=/b.csv`"},
       {"alike --resend", "! --if-alike=other"},
       {"alike --other", "new 0"},
       {"known begins", "rest 6"},

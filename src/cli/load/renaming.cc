@@ -7,7 +7,7 @@
 namespace th::load {
 
 Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& from, const std::string& to,
-                               const std::function<bool(const std::string&)>& is_there) {
+                               const std::function<Result<bool>(const std::string&)>& is_there) {
   const std::map<std::string, SourceRecord> stored = by_name(records);
   const bool is_folder = from.ends_with('/');
   Renaming renaming;
@@ -15,10 +15,10 @@ Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& 
   std::map<std::uint64_t, std::string> new_names;  // By id.
   for (const auto& [name, record] : stored) {
     const bool is_below = name.starts_with(from) && !(to.starts_with(from) && name.starts_with(to));
-    if (record.feed || from == to || (is_folder ? !is_below : name != from)) continue;
+    if (record.feed || (is_folder ? !is_below : name != from)) continue;
     SourceRecord moved = record;
     moved.name = to + name.substr(from.size());
-    if (is_folder && is_there(name) && !is_there(moved.name)) {
+    if (is_folder && !TH_TRY(is_there(moved.name)) && TH_TRY(is_there(name))) {
       ++renaming.left;
       continue;
     }
@@ -27,11 +27,16 @@ Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& 
       const auto other = stored.find(spelling);
       if (other == stored.end() || other->second == moved || spelling == name) continue;
       if (!other->second.copy_of || other->second.ticket.id != record.ticket.id) {
-        return fail(Code::conflict, "ambiguous_source", "{} is another source's name. Nothing was renamed",
-                    shell_word(spelling));
+        return fail(
+            Code::conflict, "ambiguous_source",
+            "{} is another source's name. If that file has gone, rename or forget it first. Nothing was renamed",
+            shell_word(spelling));
       }
       if (spelling == moved.name) change.expected = other->second;
+      // Release 0.8.0 took a packed file for a copy, whose record would be found first. A folder's copies move too.
+      if (spelling != moved.name && !is_folder && !record.copy_of) forgotten.push_back({.expected = other->second});
     }
+    if (moved.name == name) continue;
     if (record.numbers_rows() && !record.copy_of) new_names[record.ticket.id] = moved.name;
     renaming.changes.push_back(std::move(change));
     forgotten.push_back({.expected = record});

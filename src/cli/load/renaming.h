@@ -15,6 +15,6 @@ struct Renaming {
 // Gives the file `from` the name `to`. If `from` ends in a slash, it does so for all files below it, except those that
 // `is_there` finds only under their old names. It refuses to take another source's name.
 Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& from, const std::string& to,
-                               const std::function<bool(const std::string&)>& is_there);
+                               const std::function<Result<bool>(const std::string&)>& is_there);
 
 }  // namespace th::load

@@ -51,6 +51,12 @@ TEST(PlanRenaming, FinishesOneThatWasCutShort) {
   EXPECT_EQ(changes_of({source("/a", 1), source("/b", 1)}, "/a", "/b"), "+/b -/a");
 }
 
+TEST(PlanRenaming, MakesAPackedCopyItsSource) {
+  EXPECT_EQ(changes_of({source("/a", 1), copy("/a.gz", 1, "/a")}, "/a", "/a"), "-/a.gz");
+  EXPECT_EQ(changes_of({source("/a@1", 1), copy("/a", 1, "/a"), copy("/a.gz", 1, "/a")}, "/a@1", "/a"),
+            "+/a -/a.gz -/a@1");
+}
+
 TEST(PlanRenaming, TellsTheCopiesOfASource) {
   const SourceRecords records{source("/a@1", 1), copy("/a", 1, "/a"), copy("/b", 1, "/a")};
   EXPECT_EQ(changes_of(records, "/a@1", "/b"), "+/b +/a>/b -/a@1");
