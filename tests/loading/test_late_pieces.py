@@ -93,7 +93,7 @@ def test_no_load_of_rows_with_keys_starts_during_their_deletion(
     rival = before("/deletions?", 0, lambda: said.append(refusal(cluster, table, file)))
     done = run_through(cluster, lambda _method, path, _body: rival(path), "table", "delete", table, "--rows", file)
     assert done.returncode == 0 and "has begun and not ended" in said[0]
-    assert not values(cluster, table) and not sources(cluster, table)
+    assert not values(cluster, table) and sources(cluster, table) == ({} if has_record else {"other": (1, 1)})
 
 
 def test_the_repeat_of_an_unchanged_file_fences_its_first_load(cluster: Cluster, tmp_path: Path) -> None:

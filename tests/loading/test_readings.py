@@ -67,10 +67,11 @@ def test_the_option_that_a_grown_file_needs_doubles_no_row(
     cluster.cli("load", table, path)
     path.write_text(start + more)
     assert option in refusal(cluster, table, path)
-    assert "under other options" in refusal(cluster, table, path, option)
+    said = refusal(cluster, table, path, option)
+    assert "under other options" in said and f"--source={path}" in said
     assert len(stored(cluster, table)) == 2
 
-    assert unload(cluster, table, write(tmp_path / "old.csv", start), *[f"--source={path}"] * ("_row" in key)) == 2
+    assert unload(cluster, table, write(tmp_path / "old.csv", start), f"--source={path}") == 2
     cluster.cli("load", table, path, option)
     assert len(stored(cluster, table)) == 3
 

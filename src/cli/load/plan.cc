@@ -82,8 +82,8 @@ class Planner {
     if (match.kind == other_options) {
       return refuse(
           "its first {0} rows were loaded under other options ({1}), and would now get other keys and be stored twice. "
-          "Delete them first, with `tallyhost table delete --rows` and the file and options of that time. If they are "
-          "gone or may stay, run `tallyhost source forget {table} {name}`",
+          "Delete them first, with `tallyhost table delete {table} --source={name} --rows` and the file and options of "
+          "that time. If they are gone or may stay, run `tallyhost source forget {table} {name}`",
           record.rows, spell_options(record.options));
     }
     if (match.kind == same_bytes && record.bytes.ends_in_a_row && file_.rows >= record.rows) {
