@@ -111,7 +111,7 @@ class Target:
         for node in nodes or set(self._urls) - self.away:
             if not self.cluster.running(node):
                 raise Broken(f"node {node} has crashed: {self.cluster.log(node)[-1500:]}")
-            metrics = self.cluster.request("GET", "/metrics", node=node).body.decode()
+            metrics = self.cluster.request("GET", "/metrics", node=node, token=self.cluster.secret_token).body.decode()
             if alarms := ALARM_COUNTERS.findall(metrics):
                 raise Broken(f"node {node} reports {alarms}")
             for name, count in PATH_COUNTERS.findall(metrics):

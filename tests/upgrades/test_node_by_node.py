@@ -1,9 +1,13 @@
 """A cluster under load goes to the next release, back, and there again for good. See next_level.patch."""
 
+import json
 import subprocess
+import tarfile
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
+from format_fixtures import FIXTURES
 from harness import RISK_SERVICE, TALLYHOST, Cluster, eventually
 from traffic import ALL_TIME, Ledger, Traffic
 from wire_shapes import RECORDS
@@ -112,3 +116,31 @@ def test_the_old_program_says_why_it_no_longer_runs(start_cluster: StartCluster)
     assert f"the cluster to level {NEXT_LEVEL}" in said_by_old_program()
     start(NEXT, cluster, 3)
     cluster.await_healthy()
+
+
+def test_a_node_that_skips_a_level_beside_running_ones_changes_nothing(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    """The cluster is at level 2, which the next program has left behind."""
+    with tarfile.open(FIXTURES / "release-0.8.0.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="tar")
+    token = json.loads((tmp_path / "data.json").read_text())[0][0]["token"]
+    cluster = start_cluster(partitions=4)
+    cluster.down()
+    for node in cluster.ids:
+        cluster.wipe(node)
+    (tmp_path / "data").rename(cluster.data_dir(1))
+    file = cluster.dir / "cluster.json"
+    file.write_text(file.read_text().replace(cluster.token, token))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("TALLYHOST_VOUCHED", "1")
+        cluster.up()
+    eventually(lambda: len(cluster.status()["catalog"]["sound"]) == 3, "the catalog's other replicas")
+    for node in cluster.ids:
+        cluster.stop(node)
+        run(NEXT, cluster, "cluster", "start-node", node)
+        eventually(lambda node=node: not cluster.running(node), "the node to end")
+        assert "too new" in cluster.log(node).splitlines()[-1]
+        cluster.start(node)
+        eventually(lambda node=node: cluster.request("GET", "/readyz", node=node).status == 200, "the node to be ready")
+        assert cluster.status(node)["level"] == 2
