@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import StartCluster
 from exports import table_rows
-from harness import PATIENCE_S, Cluster, Response
+from harness import PATIENCE_S, Cluster, Response, eventually
 from pairs import NOTED, PLAIN, Pair, server
 from relay import relay
 from servers import Follower, Postgres, noting
@@ -123,7 +123,7 @@ class Nemesis:
             follower.kill()
             follower.start()
         if request and "late" in fault:
-            follower.until(follower.said)
+            eventually(follower.said)  # It may have stopped, which the caller judges.
             request()
 
 
@@ -217,7 +217,14 @@ def test_the_table_equals_its_source_or_the_follower_stops(
                     nemesis.mend(follower)
             if is_killed:
                 follower.start()
-            if not pair.catches_up(follower):
+            is_current = pair.catches_up(follower)
+            if not is_current and events == ["erasure", "restore"] and "has been dropped" in follower.failure():
+                rows = table_rows(pair.cluster, pair.name)  # The restore may have undone the drop that stopped it.
+                follower.kill()
+                follower.start()
+                is_current = pair.catches_up(follower)
+                assert is_current or table_rows(pair.cluster, pair.name) == rows
+            if not is_current:
                 assert {"erasure", "restore"} & set(events), follower.said()
                 assert "--copy-again" in follower.failure()
                 rows = table_rows(pair.cluster, pair.name)
