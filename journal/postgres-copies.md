@@ -30,6 +30,8 @@ pure functions in `pg_verdicts.cc`. Commit 305858cc is the last with the census,
   here too, as after a `DELETE`. Release 0.8.0 stopped there.
 - **A renamed column stays followed** by its number, and a renamed table by its id, since neither erases anything.
 - **A look takes no lock** on the table. The old one did, and had to yield it to avoid deadlocks.
+- **A new feed's id is a hash of its cluster's id, its table's name and its own.** A random one was lost with its record in a rescue, and its slot then
+  held the server's log for ever. A restored cluster has another id, and takes the old one from the record.
 - **Copies are paced** by a budget in the note: a burst of 60, then one each 30 s. It is saved before each try, so a crash loop obeys it too.
 
 ## Wrong guesses
@@ -38,6 +40,8 @@ pure functions in `pg_verdicts.cc`. Commit 305858cc is the last with the census,
   keeps the file, and publishes no truncation of a partition. So a partition that is made and filled in one transaction costs a copy.
 - *A copy harms nobody.* It starts after one step of a migration, and the next step would wait for its lock with all queries queued behind. An
   automatic copy now gives way within a look. So DDL that comes more often than a copy takes keeps it from ending, and `--copy-again` is the way on.
+- *Waiting for a lock harms nobody.* `CREATE PUBLICATION` waited behind a `CREATE INDEX CONCURRENTLY`, which then waited for its snapshot, and PostgreSQL
+  failed the migration. A wait now ends after one and a half `deadlock_timeout`s, and begins again. A shorter one would never cancel an autovacuum.
 - *A second slot is always free.* The tests' server ran out, and the follower tried for ever. Without room it now drops its old slot first.
 - *A follower that cannot reach its server at its start should fail.* The seeded test started one during a restart. A mirror's follower now waits.
 

@@ -247,6 +247,28 @@ def test_a_rescue_stops_it_until_a_new_copy(start_cluster: StartCluster, server:
     assert (count(ended), ended.slots()) == (20, [])
 
 
+def test_a_rescue_that_loses_the_record_leaks_no_slot(start_cluster: StartCluster, server: Postgres) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    copied, ended = Pair(cluster, server), Pair(cluster, server)
+    cluster.cli("table", "purge", ended.name)  # It waits for every replica.
+    cluster.kill(3)
+    for pair in (copied, ended):
+        pair.run("insert into $ values (1, 1, 1)")
+        with pair.follow() as follower:
+            follower.await_following()
+    cluster.kill(1, 2)
+    cluster.start(3)
+    for node in (1, 2):
+        cluster.wipe(node)
+        cluster.start(node)
+    eventually(lambda: cluster.cli("declare-lost", 1, 2, "--yes", "--keep-tokens", check=False).returncode == 0)
+    with copied.follow() as follower:
+        copied.check_broken(follower, "declared lost")
+    copied.check_one_slot()
+    cluster.cli("follow", ended.name, server.url, "--end")
+    assert ended.slots() == []
+
+
 BY_LABEL = """
 #include <tallyhost/service.h>
 using namespace tallyhost;

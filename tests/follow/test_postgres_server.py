@@ -4,12 +4,14 @@ import contextlib
 import copy
 import socket
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 from exports import table_rows
-from harness import Cluster
+from harness import Cluster, eventually
 from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from servers import Postgres, following, needs_postgres_18, rejects_in
 
@@ -60,17 +62,21 @@ def test_a_byte_without_a_form_is_one_bad_record(
 
 
 def test_the_end_drops_or_names_the_slot_of_a_dropped_table(cluster: Cluster, server: Postgres) -> None:
-    there, here, slots = Pair(cluster, server), Pair(cluster, server), []
-    for pair in (there, here):
+    there, here, both, slots = Pair(cluster, server), Pair(cluster, server), Pair(cluster, server), []
+    for pair in (there, here, both):
         with pair.follow() as follower:
             follower.await_following()
         slots.append(server.run(f"select pubname from pg_publication_tables where tablename = '{pair.name}'"))
-    there.run("drop table $")
-    cluster.cli("follow", there.name, server.url, "--end")
-    assert slots[0] not in server.run("select slot_name from pg_replication_slots; select pubname from pg_publication")
-    cluster.retrying("DELETE", f"/v1/tables/{here.name}").ok()
-    cluster.create_table(here.name, here.schema)
-    assert slots[1] in here.refusal("--end")
+    for pair in (there, both):
+        pair.run("drop table $")
+    for pair in (here, both):
+        cluster.retrying("DELETE", f"/v1/tables/{pair.name}").ok()
+        cluster.create_table(pair.name, pair.schema)
+    for pair in (there, here):
+        cluster.cli("follow", pair.name, server.url, "--end")
+    left = server.run("select slot_name from pg_replication_slots; select pubname from pg_publication")
+    assert [slot in left for slot in slots] == [False, False, True]
+    assert slots[2] in both.refusal("--end")
 
 
 def test_a_start_drops_the_stray_slots_of_its_feed_alone(cluster: Cluster, server: Postgres) -> None:
@@ -151,6 +157,31 @@ def test_a_migration_meets_no_deadlock_with_a_look(cluster: Cluster, server: Pos
         follower.await_following()
         pair.run(f"begin; lock {first}; select pg_sleep(2); alter table $ add more int; commit")
         assert pair.catches_up(follower), follower.said()
+
+
+def test_a_copy_makes_no_concurrent_index_fail(cluster: Cluster, server: Postgres) -> None:
+    """At its end, that waits for every older snapshot, such as the one of a statement that waits for its lock."""
+    pair = migrated_unwatched(cluster, server, PLAIN, "alter table $ alter step set default 4")
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        with server.transaction(f"update {pair.name} set step = 2"):
+            indexing = pool.submit(pair.run, "create index concurrently on $ (step)")
+            eventually(lambda: server.run("select 1 from pg_locks where locktype = 'virtualxid' and not granted"))
+            follower = stack.enter_context(pair.follow())
+            follower.until(lambda: server.run("select 1 from pg_locks where locktype = 'relation' and not granted"))
+            time.sleep(1.1)  # A statement looks for a deadlock once, after a second.
+        indexing.result()
+        pair.check_copied(follower)
+        assert follower.said().count("Copying") == 1
+
+
+def test_a_copy_outlasts_a_renaming_that_it_waits_for(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "alter table $ alter step set default 4")
+    pair.source += "_x"
+    with contextlib.ExitStack() as stack:
+        with server.transaction(f"alter table {pair.name} rename to {pair.source}"):
+            follower = stack.enter_context(pair.follow())
+            follower.until(lambda: server.run("select 1 from pg_locks where locktype = 'relation' and not granted"))
+        pair.check_copied(follower)
 
 
 def test_a_new_partition_without_a_primary_key_can_be_updated(cluster: Cluster, server: Postgres) -> None:

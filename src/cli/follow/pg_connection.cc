@@ -17,12 +17,15 @@ constexpr Duration kStopCheckInterval = 100ms;
 constexpr Duration kSilenceCheckInterval = 10s;
 constexpr int kMostStalledChecks = 3;
 
-const char* reason_of(std::string_view state) { return state.starts_with("22") ? kBadPgData : "postgres"; }
+const char* reason_of(std::string_view state) {
+  if (state == "55P03" || state == "40P01") return kPgLocked;
+  return state.starts_with("22") ? kBadPgData : "postgres";
+}
 
 // By its SQLSTATE. The classes are those of connections, rollbacks, shortages and operators. The slot may be in use,
-// or a lock be held.
+// a lock be held, or the table have been renamed since the session found it.
 bool may_pass(std::string_view state) {
-  return state == "55006" || state == "55P03" ||
+  return state == "55006" || state == "55P03" || state == "42P01" ||
          contains(std::array<std::string_view, 4>{"08", "40", "53", "57"}, state.substr(0, 2));
 }
 

@@ -20,6 +20,8 @@ std::uint32_t parse_id(const std::string& text);
 
 // The reason of an error that is about a value.
 inline constexpr const char* kBadPgData = "postgres_data";
+// That of a statement that has given up waiting for a lock.
+inline constexpr const char* kPgLocked = "postgres_locked";
 
 // For two connections of one session that have reached different runs of the server.
 inline std::unexpected<Error> server_restarted() {

@@ -41,14 +41,24 @@ Result<bool> PgSlots::has_room() const {
 }
 
 // From version 18 on, PostgreSQL refuses to update a table whose identity has a generated column that is not published.
+//
+// CREATE INDEX CONCURRENTLY holds the lock that this needs, and waits for older snapshots, such as this one's. Each
+// wait looks for a deadlock once, after deadlock_timeout, and its finder fails. So ours lasts beyond its own look,
+// which also cancels an autovacuum, but not until that of any later wait.
 Result<> PgSlots::publish(const PgTable& table, const std::string& name) const {
   TH_TRY(table.check_publishable(*connection_));
   const bool has_option = connection_->server_version() >= 180'000;
-  const auto made = connection_->run("CREATE PUBLICATION {} FOR TABLE ONLY {} WITH (publish_via_partition_root{})",
-                                     name, table.name, has_option ? ", publish_generated_columns = stored" : "");
-  if (made) return {};
-  return fail(made.error().code, "postgres", "{}; or name a publication of the table with --publication",
-              made.error().detail);
+  while (true) {
+    const auto made = connection_->run(
+        "SELECT set_config('lock_timeout', (setting::int8 * 3 / 2)::text, true) FROM pg_settings WHERE name = "
+        "'deadlock_timeout'; CREATE PUBLICATION {} FOR TABLE ONLY {} WITH (publish_via_partition_root{})",
+        name, table.name, has_option ? ", publish_generated_columns = stored" : "");
+    if (made) return {};
+    if (made.error().reason == kPgLocked) continue;
+    if (made.error().retryable()) return std::unexpected(made.error());
+    return fail(made.error().code, "postgres", "{}; or name a publication of the table with --publication",
+                made.error().detail);
+  }
 }
 
 Result<> PgSlots::drop_others(const std::string& kept) const {

@@ -1,5 +1,6 @@
 #include "cli/follow/pg_sources.h"
 
+#include "base/hash.h"
 #include "cli/follow/pg_note.h"
 #include "cli/follow/pg_slots.h"
 #include "cli/printing.h"
@@ -51,7 +52,24 @@ Result<std::vector<Source>> find_meant(const Options& options, PgConnection& con
   return sources;
 }
 
+// A source whose slot has outlasted its record, as after a rescue, or after the table here was made again.
+Result<std::vector<Source>> find_unrecorded(const Options& options, PgConnection& connection) {
+  const Result<PgTable> table = PgTable::find(connection, options.from_or_table());
+  if (!table) return {};
+  const Follower follower = TH_TRY(Follower::open(options, options.source_or(new_name(*table))));
+  const bool has_slot = TH_TRY(connection.has_row("pg_replication_slots WHERE starts_with(slot_name, '{}')",
+                                                  slot_prefix_of(TH_TRY(feed_id_of(follower)))));
+  if (!has_slot || !follower.state().note.empty()) return {};
+  return std::vector<Source>{{follower.name()}};
+}
+
 }  // namespace
+
+Result<std::uint64_t> feed_id_of(const Follower& follower) {
+  if (!follower.state().note.empty()) return feed_id_of(follower.state(), follower.id());
+  const Options& options = follower.options();
+  return checksum(fmt::format("{} {}", options.table, follower.name()), *options.client.cluster);
+}
 
 Result<PgSource> find_source(const Options& options, PgConnection& connection) {
   const std::vector<Source> meant = TH_TRY(find_meant(options, connection));
@@ -67,7 +85,8 @@ Result<PgSource> find_source(const Options& options, PgConnection& connection) {
 }
 
 Result<> end_source(const Options& options, PgConnection& connection) {
-  const std::vector<Source> found = TH_TRY(find_meant(options, connection));
+  std::vector<Source> found = TH_TRY(find_meant(options, connection));
+  if (found.empty()) found = TH_TRY(find_unrecorded(options, connection));
   if (found.size() > 1) {
     return fail(Code::conflict, "bad_source", "that may mean {} or {}; name one with --source",
                 printable(found[0].name), printable(found[1].name));
@@ -83,7 +102,7 @@ Result<> end_source(const Options& options, PgConnection& connection) {
                 options.table, idle.at(0).at(0));
   }
   Follower follower = TH_TRY(Follower::open(options, found[0].name));
-  const std::uint64_t feed = TH_TRY(feed_id_of(follower.state(), follower.id()));
+  const std::uint64_t feed = TH_TRY(feed_id_of(follower));
   if (!follower.is_closed()) TH_TRY(follower.take_over());
   TH_TRY(TH_TRY(PgSlots::claim(follower, connection, feed)).drop_others(""));
   return follower.end();

@@ -12,6 +12,10 @@ struct PgSource {
 };
 Result<PgSource> find_source(const Options& options, PgConnection& connection);
 
+// PgFeed::id. A new feed's is given by its cluster, table and name, so it finds the slots of a record that has been
+// lost.
+Result<std::uint64_t> feed_id_of(const Follower& follower);
+
 // For --end: drops the slots and forgets the record. The table there need not exist any more.
 Result<> end_source(const Options& options, PgConnection& connection);
 

@@ -169,7 +169,7 @@ Result<> start(const Options& options) {
   connection.reset();
   TH_TRY(follower.take_over());
   follower.begin_with_a_copy();
-  const std::uint64_t feed = TH_TRY(feed_id_of(follower.state(), follower.id()));
+  const std::uint64_t feed = TH_TRY(feed_id_of(follower));
   Postgres postgres(follower, reading, source.table.id, feed, TH_TRY(Client::open(options.client)));
   return follower.keep_trying([&postgres] { return postgres.run(); });
 }
