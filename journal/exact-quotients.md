@@ -23,3 +23,16 @@ So infinities, NaN and signed zeros need no rules of their own. A fraction is tw
 
 Twelve usual formulas, such as fees, conversions and rounded averages, agreed in all of 4,000 values. 200 random expressions of `test_exact_quotients.py` agreed in 59,885 of 60,000.
 In the other 115, ours equalled Python's fractions and PostgreSQL's did not, as it cuts each quotient to some digits.
+
+## Cost
+
+A first sum over a million rows on one node, by the client's clock, the best of nine in each of two runs on a busy machine:
+
+| Sum of | ns a row |
+|---|---|
+| `round(amount * 2.9 / 100e0, 2)`, in floats | 161, 134 |
+| `round(amount * 2.9 / 100, 2)` | 207, 188 |
+| `round(amount / 100 * 2.9, 2)` | 279, 251 |
+| `amount / 100`, whose plan has not changed | 199, 198 |
+
+Most of each figure is not arithmetic, as the last line shows. The exact value seems to cost 50 to 120 ns a row. Nothing was done about that.
