@@ -11,8 +11,8 @@ The source's own change at version 2 was then dropped as stale, with status 0. A
 
 **Fix:** A fill sets only the columns that are null, and never the version. A tie stays stale, but the answer counts and names it, and `load` exits with 1.
 
-**Test:** `tests/writes/test_fills.py`, and `PartitionModel.*` in `partition/model_test.cc`.
+**Test:** `tests/writes/test_fills.py`, `test_a_change_with_the_stored_version_is_named`, and `PartitionModel.*` in `partition/model_test.cc`.
 
 **Cost:** A body with ties is read a second time, to name them. The Python client of release 0.8.0 raises a `TypeError` for an answer with ties, after the write is stored.
 
-**What is left:** A fill cannot tell a column that was never set from one that a later version has cleared. Followers do not report ties.
+**What is left:** A fill cannot tell a column that was never set from one that a later version has cleared. A follower prints its ties and goes on, and may not if it crashes just then.

@@ -18,8 +18,7 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
       ->type_name("FILE");
   command.add_flag("--end", options->end,
                    "Follow it no more: forget its position, let others write, and drop its slot in PostgreSQL");
-  CLI::Option* const copy_again = command.add_flag("--copy-again", options->copy_again,
-                                                   "Copy the source beside TABLE, and then replace all its rows");
+  command.add_flag("--copy-again", options->copy_again, "Copy the source beside TABLE, and then replace all its rows");
   command.add_option("--from", options->from, "The table there, if it has another name")
       ->type_name("[SCHEMA.]NAME")
       ->group("PostgreSQL");
@@ -32,7 +31,6 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
       ->type_name("FILE")
       ->group("Kafka");
   command.add_flag("--keep-rows", options->keep_rows, "Let TABLE become the topic's mirror with the rows that it has")
-      ->excludes(copy_again)
       ->group("Kafka");
   command
       .add_flag("--skip-lost", options->skip_lost,

@@ -173,6 +173,7 @@ class Applier {
     RowBatchBuilder erased(schema_);
     RowBatchBuilder erased_by_version(schema_);
     RowBatchBuilder written(schema_);
+    std::vector<const RowChange*> writers;
     for (const Pending& one : pending_) {
       if (one.needs_row) {
         outcome_.unmatched.push_back(*one.change);
@@ -181,13 +182,15 @@ class Applier {
       // A replace would go by the stored row's version.
       if (one.erases() || (schema_.version_by && !by_version_))
         (has_version(one) ? erased_by_version : erased).append(one.row);
-      if (!one.erases()) written.append(one.row);
+      if (one.erases()) continue;
+      written.append(one.row);
+      writers.push_back(one.change);
     }
     pending_.clear();
     places_.clear();
     if (erased.rows() > 0) TH_TRY(erase_rows(std::move(erased).finish(), /*by_version=*/false));
     if (erased_by_version.rows() > 0) TH_TRY(erase_rows(std::move(erased_by_version).finish(), /*by_version=*/true));
-    return written.rows() > 0 ? write_rows(std::move(written).finish()) : Result<>();
+    return written.rows() > 0 ? write_rows(std::move(written).finish(), writers) : Result<>();
   }
 
   Result<> erase_rows(const Bytes& encoded, bool by_version) {
@@ -202,7 +205,7 @@ class Applier {
     return {};
   }
 
-  Result<> write_rows(const Bytes& encoded) {
+  Result<> write_rows(const Bytes& encoded, std::span<const RowChange* const> changes) {
     const EncodedRows batch = TH_TRY(table_.open_rows(encoded));
     const rows::RowSet outdated =
         by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), user_.scope_of(command_), batch))
@@ -211,6 +214,9 @@ class Applier {
     outcome_.counts.inserted += counts.inserted;
     outcome_.counts.replaced += counts.replaced;
     outcome_.counts.stale += counts.stale;
+    if (command_.first_generation.is_left_out()) return {};  // The entry is of an earlier release.
+    outcome_.counts.ties.set(3, *outcome_.counts.ties + *counts.ties);
+    for (const std::uint32_t row : *counts.tied_rows) outcome_.name_tie(*changes[row]);
     return {};
   }
 

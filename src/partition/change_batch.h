@@ -20,6 +20,8 @@ struct RowChange {
   std::uint32_t lane = 0;
   FeedPosition position;
   std::vector<std::uint32_t> kept;
+
+  bool operator==(const RowChange&) const = default;
 };
 
 // Some changes of a feed, in their order.
@@ -74,7 +76,15 @@ inline constexpr const char* kOtherWriters = "other_writers";
 
 struct ChangesOutcome {
   WriteOutcome counts;
-  std::vector<RowChange> unmatched;  // The patches that found no row, and so stored none.
+  std::vector<RowChange> unmatched;       // The patches that found no row, and so stored none.
+  Since<3, std::vector<RowChange>> tied;  // Some of those that WriteOutcome::ties counts.
+
+  void name_tie(const RowChange& change) {
+    if (tied->size() == kConflictsListed) return;
+    std::vector<RowChange> named = *tied;
+    named.push_back(change);
+    tied.set(3, std::move(named));
+  }
 };
 
 }  // namespace th

@@ -159,6 +159,22 @@ def test_a_delete_whose_version_was_compacted_away_stops_it(cluster: Cluster, br
         assert catches_up(cluster, table, follower)
 
 
+def test_a_tombstone_after_a_gap_is_not_that_of_the_last_delete(cluster: Cluster, broker: Broker) -> None:
+    """A connector repeats an old delete. Compaction then takes all up to the tombstone of a later one."""
+    table = create(cluster, VERSIONED)
+    url = broker.create(table, policy="compact")
+    (log,) = broker.topics[table]
+    for value in (change("d", 1), None, change("c", 2), change("d", 1)):
+        log.add(value, KEY)
+    with following(cluster, table, url, FULL) as follower:
+        assert catches_up(cluster, table, follower)
+        with broker.lock:
+            for value in (None, change("c", 2), change("d", 2), None):
+                log.add(value, KEY)
+            log.compact()
+        assert not catches_up(cluster, table, follower) and "the table has its row" in follower.failure()
+
+
 @pytest.mark.parametrize("is_whole", [False, True])
 def test_a_compaction_just_behind_a_live_follower_stops_it(cluster: Cluster, broker: Broker, is_whole: bool) -> None:
     """Unless the message that is left has the whole row."""

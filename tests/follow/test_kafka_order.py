@@ -1,15 +1,17 @@
 """A table has one order: that of its versions, or that of the offsets of the topic which it mirrors."""
 
+import re
 from pathlib import Path
 from typing import Any
 
 import pytest
 from broker import Broker
+from exports import table_rows
 from feeds import MOVING, NUMBERED, as_object, stored
 from harness import Cluster, Response
 from servers import catches_up, following, rejects_in
 from small_tables import create
-from test_debezium_events import KEY
+from test_debezium_events import KEY, noted, with_columns
 from test_follow_kafka import FULL
 from test_kafka_history import add_rows, broker
 
@@ -182,7 +184,7 @@ def test_a_truncation_spares_kept_rows(cluster: Cluster, broker: Broker) -> None
     topic.log.add(TRUNCATION)
     add_rows(topic.log, [2])
     assert "--copy-again" in topic.refusal("--keep-rows") and topic.steps() == [5]
-    assert topic.read("--copy-again") == [1]
+    assert topic.read("--keep-rows", "--copy-again") == [1]
     topic.log.add(TRUNCATION)
     assert topic.read() == []
 
@@ -241,3 +243,22 @@ def test_a_table_that_others_replace_gets_its_topic_again(cluster: Cluster, brok
         assert "dropped or replaced" in follower.failure()
     assert topic.steps() == [1, 5]
     assert topic.read() == [2, 5]
+
+
+def test_a_change_with_the_stored_version_is_named(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, {**with_columns(note="string"), "version_by": "step"}, partitions=2)
+    add_rows(topic.logs[0], range(10, 50))
+    for step, note in [(1, "open"), (2, "paid"), (1, "open"), (2, "paid"), (2, "charged back")]:
+        topic.logs[1].add(noted(1, step, note), KEY)
+    with following(cluster, topic.table, topic.url) as follower:
+        assert catches_up(cluster, topic.table, follower)
+        assert re.findall(r"offset \d+ of partition \d+", follower.said()) == ["offset 4 of partition 1"]
+    assert (1, 7, 2, "paid") in table_rows(cluster, topic.table)
+
+
+def test_the_end_of_another_source_is_no_success(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    topic.read()
+    assert f"mirror of kafka:{topic.table}," in topic.refusal("--source=other", "--end")
+    topic.end()
+    assert "does not follow" in cluster.cli("follow", topic.table, topic.url, "--end").stdout

@@ -138,9 +138,21 @@ Result<> ChangeSink::start_sending() {
 
 Result<> ChangeSink::await_sending() {
   if (!sending_.valid()) return failure_;
-  TH_TRY(failure_ = sending_.get());
+  const Result<ChangesOutcome> outcome = sending_.get();
+  if (!outcome) return failure_ = std::unexpected(outcome.error());
+  name_ties(*outcome);
   saved_ = saving_;
   return {};
+}
+
+void ChangeSink::name_ties(const ChangesOutcome& outcome) const {
+  std::vector<std::string> places;
+  for (const RowChange& change : *outcome.tied) places.push_back(spell_(change.lane, change.position));
+  if (places.empty()) return;
+  fmt::print(stderr,
+             "{} changes have the version that is stored for their keys, but other values, and were left out: {}. "
+             "Each change needs a greater version.\n",
+             *outcome.counts.ties, fmt::join(places, "; "));
 }
 
 }  // namespace th::follow

@@ -62,6 +62,7 @@ class ChangeSink {
   TransactionStep take_transaction_step();
   Result<> start_sending();
   Result<> await_sending();
+  void name_ties(const ChangesOutcome& outcome) const;
 
   Follower& follower_;
   const Schema schema_;
@@ -80,7 +81,7 @@ class ChangeSink {
   FeedPosition saved_;
   FeedPosition saving_;  // With the batch that is being sent.
   Result<> failure_;     // After a batch has failed, no later one may be sent.
-  std::future<Result<>> sending_;
+  std::future<Result<ChangesOutcome>> sending_;
 };
 
 }  // namespace th::follow

@@ -11,6 +11,7 @@
 #include "catalog/staging.h"
 #include "cli/descriptors.h"
 #include "cli/follow/feed_options.h"
+#include "cli/load/delta_mirror.h"
 #include "cli/load/named_files.h"
 #include "cli/printing.h"
 #include "ingest/sources/source_protocol.h"
@@ -163,6 +164,11 @@ Result<> Follower::take_over() {
 Result<> Follower::end() {
   const SourceTicket own = ticket_;
   TH_TRY(read_record());
+  if (!record_ && !has_mirror()) {
+    TH_TRY(load::check_no_other_mirror(table_, name_));
+    fmt::print("Table {} does not follow {}.\n", table_.name(), printable(name_));
+    return {};
+  }
   if (record_) {
     if (record_->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
@@ -229,10 +235,10 @@ Result<> Follower::read_table_again() {
   return {};
 }
 
-Result<> Follower::send(ChangeBatch batch, FeedState next, TransactionStep step) {
+Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next, TransactionStep step) {
   if (is_closed_ && owes_copy_ && batch.changes.empty()) {  // Its record takes nothing more.
     state_ = std::move(next);
-    return {};
+    return ChangesOutcome();
   }
   state_.saves = saves_ + 1;
   if (step == TransactionStep::goes_on) state_.sent = next.sent;
@@ -240,21 +246,21 @@ Result<> Follower::send(ChangeBatch batch, FeedState next, TransactionStep step)
                       static_cast<std::uint32_t>(table_.schema().columns.size()),
                       std::move(batch)};
   request.transaction_step.set(table_.level(), step);
-  while (true) {
-    const Result<ChangesOutcome> outcome = table_.apply(client_, request);
-    if (outcome) break;
-    if (!outcome.error().retryable() || stopping) return std::unexpected(outcome.error());
+  Result<ChangesOutcome> outcome;
+  while (!(outcome = table_.apply(client_, request))) {
+    if (!outcome.error().retryable() || stopping) return outcome;
     fmt::print(stderr, "Still waiting for the cluster: {}\n", outcome.error().detail);
   }
   ++saves_;
   current_us_ = next.current_us;
   state_ = std::move(next);
-  return {};
+  return outcome;
 }
 
 Result<> Follower::save(FeedState state) {
   state_ = std::move(state);
-  return send({}, state_);
+  std::ignore = TH_TRY(send({}, state_));
+  return {};
 }
 
 Result<> Follower::keep_trying(const std::function<Result<>()>& session) {

@@ -72,7 +72,7 @@ class Follower {
 
   // Saves state() in the record, and stores the batch, after which the state is `next`. It waits for as long as the
   // cluster is away.
-  Result<> send(ChangeBatch batch, FeedState next, TransactionStep step = TransactionStep::none);
+  Result<ChangesOutcome> send(ChangeBatch batch, FeedState next, TransactionStep step = TransactionStep::none);
   // Saves this state at once.
   Result<> save(FeedState state);
 

@@ -85,6 +85,7 @@ Result<> TopicSession::pass(const Message& message) {
     const std::optional<Compaction> compaction = TH_TRY(topic_.compaction.ask());
     const Result<> whole = check_gap(gap, compaction, Duration(wall_time_us() - state.current_us), state.copying);
     if (!whole) TH_TRY(topic_.forgive(whole.error(), state));
+    if (compaction) note_.deleted.erase(lane);  // A tombstone that comes now may be that of a later delete.
     sink_.reach(lane, {gap.end, 0});
   }
   if (message.is_end) return {};

@@ -93,19 +93,19 @@ Result<> settle_choices(const Schema& schema, Loading& loading) {
   return {};
 }
 
-Result<> check_no_other_mirror(const RemoteTable& table, const std::string& root) {
-  if (table.mirror().empty() || table.mirror() == mirror_name(root)) return {};
+}  // namespace
+
+Result<> check_no_other_mirror(const RemoteTable& table, const std::string& source) {
+  if (table.mirror().empty() || table.mirror() == source) return {};
   return fail(Code::conflict, kMirror,
               "table {} is the mirror of {}, and not of {}. Run the command of that one with --end", table.name(),
-              printable(table.mirror()), printable(root));
+              printable(table.mirror()), printable(source));
 }
-
-}  // namespace
 
 Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, const std::string& root,
                                       Loading loading, bool copy_again) {
   TH_TRY(settle_choices(table.schema(), loading));
-  TH_TRY(check_no_other_mirror(table, root));
+  TH_TRY(check_no_other_mirror(table, mirror_name(root)));
   // The position comes first, or another load could take it beyond the snapshot.
   SourceRecords found = TH_TRY(table.find_sources(client, std::array{position_name(root)}));
   if (copy_again || table.mirror().empty()) found.clear();
@@ -199,7 +199,7 @@ Result<Totals> load_delta(Client& client, const RemoteTable& table, const std::s
 
 Result<> end_delta_mirror(Client& client, RemoteTable table, const std::string& root) {
   const SourceRecords records = TH_TRY(table.find_sources(client, std::array{mirror_name(root), position_name(root)}));
-  TH_TRY(check_no_other_mirror(table, root));
+  TH_TRY(check_no_other_mirror(table, mirror_name(root)));
   if (!table.mirror().empty()) TH_TRY(table.end_mirror(client, mirror_name(root)));
   for (const SourceRecord& record : records) TH_TRY(table.forget(client, record));
   fmt::print("Table {} no longer mirrors {}. Its rows stay.\n", table.name(), printable(root));

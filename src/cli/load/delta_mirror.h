@@ -7,6 +7,7 @@
 namespace th::load {
 
 inline std::string mirror_name(const std::string& root) { return root + "/"; }
+Result<> check_no_other_mirror(const RemoteTable& table, const std::string& source);
 
 // What makes a table equal to the latest version of a Delta table. One thread.
 class DeltaUpdate {

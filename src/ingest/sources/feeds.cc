@@ -99,6 +99,7 @@ Result<> add_outcomes(ChangesOutcome& total, std::span<const Result<Bytes>> outc
     const Result<ChangesOutcome> outcome = decode_changes(bytes);
     if (outcome) {
       add(total.counts, outcome->counts);
+      for (const RowChange& change : *outcome->tied) total.name_tie(change);
     } else if (outcome.error().reason == kSourceFenced) {
       fenced = std::unexpected(outcome.error());
     } else {
