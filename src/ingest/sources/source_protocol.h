@@ -1,8 +1,6 @@
 #pragma once
 
-#include <fmt/format.h>
-
-#include "partition/source_record.h"
+#include "ingest/write/piece_options.h"
 
 // What the commands add to their requests, beside the encoded bodies. See docs/formats/sources.md.
 namespace th {
@@ -11,15 +9,6 @@ namespace th {
 inline constexpr const char* kLossesHeader = "tallyhost-losses";
 // The writer of a mirror names itself, as hash_of_source_name() in decimal.
 inline constexpr const char* kWriterHeader = "tallyhost-writer";
-
-// Options of a piece that are no part of its fingerprint, so that it can be sent again under its key with others.
-inline constexpr const char* kTurnOption = "turn";      // See DrawTurn.
-inline constexpr const char* kRecordOption = "record";  // For a piece of a file that has no `place`.
-
-// The record that must vouch for a piece.
-inline std::string spell_record(const SourceRecord& record) {
-  return fmt::format("{}.{}.{}", hash_of_source_name(record.name), record.ticket.id, record.ticket.generation);
-}
 
 // The encoded body of POST /v1/tables/{name}/turns, whose answer is an encoded std::uint64_t.
 struct TurnRequest {

@@ -11,7 +11,7 @@
 #include "base/contains.h"
 #include "base/hash.h"
 #include "ingest/formats/bad_input.h"
-#include "ingest/sources/source_protocol.h"
+#include "ingest/write/piece_options.h"
 #include "replica/shipper.h"
 #include "rows/column/row_batch.h"
 
