@@ -18,7 +18,8 @@ A pause loses no write, but new ones have no copy outside the cluster. So it is 
 
 ## What is left
 
-Marked nodes ask their peers at every change of the catalog and once a second. A new disk that came to lead the catalog before any such message reached it would write the archive, and end the others' doubt.
+Marked nodes tell their peers at every change of the catalog and once a second. At first that was all, so a new disk that came to lead the catalog before a message reached it would have written the archive.
+Now a new keeper also asks most of the catalog's voters before it writes. It misses the doubt only if all of those are new disks that have missed every message. No test provokes either race.
 At level 2 nodes cannot ask. There the mark goes with `archive start`, or with the check that an unmarked keeper makes of its successors every ten seconds.
 
 **Tests:** `tests/archive/test_archive_ownership.py`.

@@ -28,5 +28,6 @@ A guess never lies before the last point. Otherwise a clock that is an hour slow
 ## What is left
 
 If the archive is held up during the doubt, and the catalog also gets another leader before the next point, no point says so. Commands in that stretch keep their leaders' dates.
+A new leader could call the time since the last point undated, but that would refuse the seconds around every failover, and all of every outage of the folder that has one. The catalog could record each doubt, which has not been built.
 
 **Tests:** `Liveness.Confirms*`, and `tests/archive/test_clocks_around_a_restore.py`.

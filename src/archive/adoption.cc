@@ -9,10 +9,10 @@ namespace {
 
 constexpr Duration kAskInterval = 1s;
 
-// The reply says whether the receiver ends the doubt.
+// The reply has the receiver's doubt, once it has heard the sender's.
 struct ShareDoubt {
   static constexpr MessageKind kKind{904, Lane::calls};
-  using Reply = bool;
+  using Reply = std::vector<Member>;
   std::vector<Member> known_disks;
 };
 
@@ -27,10 +27,9 @@ Adoption::Adoption(Context context) : context_(context), timer_(context.env.loop
       cluster::write_note(context.env.disk, kAdoptionMark, known_disks_);
     }
   }
-  context.bus.serve<ShareDoubt>([this](NodeId /*from*/, ShareDoubt doubt, Done<bool> done) {
-    if (!is_in_doubt() && !contains(doubt.known_disks, context_.replicas.self()))
-      set_doubt(std::move(doubt.known_disks));
-    done(!is_in_doubt());
+  context.bus.serve<ShareDoubt>([this](NodeId /*from*/, const ShareDoubt& doubt, Done<ShareDoubt::Reply> done) {
+    hear_of(doubt.known_disks);
+    done(known_disks_);
   });
   context.cluster.on_catalog([this] { ask_peers(); });
   ask_peers();
@@ -40,14 +39,36 @@ void Adoption::end_doubt() {
   if (is_in_doubt()) set_doubt({});
 }
 
+void Adoption::hear_of(const std::vector<Member>& known_disks) {
+  if (!known_disks.empty() && !is_in_doubt() && !contains(known_disks, context_.replicas.self()))
+    set_doubt(known_disks);
+}
+
+void Adoption::consult(Fn<void(bool)> done) {
+  if (context_.env.level < 3) return done(true);
+  cluster::ask_all(context_.bus, context_.cluster.catalog()->holders(kCatalogGroup), ShareDoubt{}, kAskInterval,
+                   [this, done = std::move(done)](const cluster::Replies<ShareDoubt>& replies) mutable {
+                     for (const auto& [node, reply] : replies) {
+                       if (reply) hear_of(*reply);
+                     }
+                     const auto status = context_.replicas.status(kCatalogGroup);
+                     if (!status) return done(false);
+                     const auto answered = std::ranges::count_if(status->members.voters, [&](Member voter) {
+                       const auto reply = replies.find(voter.node);
+                       return context_.replicas.is_lost(voter) || (reply != replies.end() && reply->second);
+                     });
+                     done(2 * answered > std::ssize(status->members.voters));
+                   });
+}
+
 void Adoption::ask_peers() {
   const Catalog& catalog = *context_.cluster.catalog();
   if (!is_in_doubt() || catalog.archive.empty() || context_.env.level < 3) return;
   timer_.start(kAskInterval, [this] { ask_peers(); });
   cluster::ask_all(context_.bus, catalog.current_nodes(), ShareDoubt{known_disks_}, kAskInterval,
                    [this](const cluster::Replies<ShareDoubt>& replies) {
-                     if (std::ranges::any_of(replies, [](const auto& reply) { return reply.second == true; }))
-                       end_doubt();
+                     const auto has_none = [](const auto& reply) { return reply.second && reply.second->empty(); };
+                     if (std::ranges::any_of(replies, has_none)) end_doubt();
                    });
 }
 

@@ -20,9 +20,13 @@ class Adoption {
 
   bool is_in_doubt() const { return !known_disks_.empty(); }
   void end_doubt();
+  // Before a node keeps the archive, as no message may have told it of a doubt yet. Says whether most of the catalog's
+  // voters have answered.
+  void consult(Fn<void(bool)> done);
 
  private:
   void ask_peers();
+  void hear_of(const std::vector<Member>& known_disks);
   void set_doubt(std::vector<Member> known_disks);
   void store_mark();
 
