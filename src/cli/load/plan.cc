@@ -116,8 +116,11 @@ class Planner {
     }
     const SourceRecord& original = *file_.original;
     if (original.deleting) return being_deleted(original);
-    const bool is_stored = original.position >= copy.rows && !table_.doubts(original) && !choices_.resend;
-    if (is_stored && file_.match.kind == begins && file_.rows == copy.rows) return Plan{skip, file_.rows};
+    const bool is_unchanged = file_.match.kind == begins && file_.rows == copy.rows;
+    if (is_unchanged && original.position >= copy.rows && !choices_.resend) {
+      if (!table_.doubts(original)) return Plan{skip, file_.rows};
+      if (table_.closure == Closure::after_rescue) return copy_after_rescue(original);
+    }
     return refuse(
         "an earlier release took it for a copy of the source {0}, and it has changed or is not known to be stored. If "
         "it is that source's file, run `tallyhost source rename {table} {0} {name}`. If it is a new one, run "
@@ -168,6 +171,14 @@ class Planner {
                                  "table anew",
                                  table_.name)
                    : "");
+  }
+
+  std::unexpected<Error> copy_after_rescue(const SourceRecord& original) const {
+    return refuse(
+        "nodes have been declared lost, so the table may lack rows of the source {0}, of which it is a copy. To go on "
+        "from all records, run `tallyhost source open {table}`. To adopt or resend this file, first run `tallyhost "
+        "source rename {table} {0} {name}`",
+        shell_word(original.name));
   }
 
   std::unexpected<Error> unknown_after_rescue() const {

@@ -175,7 +175,7 @@ TEST(PlanFile, RecordsOfEarlierReleases) {
       {"known copy begins", "! tallyhost source rename t /b.csv /a.csv"},
       {"known copy unchanged", "! tallyhost source forget t /a.csv"},
       {"known copy original-cut unchanged begins", "! is not known to be stored"},
-      {"rescued known copy unchanged begins", "! is not known to be stored"},
+      {"rescued known copy unchanged begins", "! tallyhost source open t"},
       {"known copy orphan unchanged begins", "! tallyhost source forget t /a.csv"},
       {"known correcting begins", "! load it with --resend"},
       {"known correcting begins --resend", "again 0"},
