@@ -62,17 +62,29 @@ class Purge : public std::enable_shared_from_this<Purge> {
     catalog_ = parts_.cluster.catalog();
     if (const Result<> possible = check(report); !possible) return done_(std::unexpected(possible.error()));
     for (const GroupReport& group : report.groups) leaders_.push_back(group.hint.leader);
-    // A stage is filled from a source, which may still have the erased rows.
-    const StagedTable* stage = catalog_->stage_of(table_);
-    if (stage == nullptr) return await_drops();
-    parts_.cluster.change(AbandonStage{table_, stage->table.id}, [self = shared_from_this()](Result<Unheard> voided) {
-      if (!voided) return self->done_(std::move(voided));
-      self->catalog_ = self->parts_.cluster.catalog();
-      self->await_drops();
-    });
+    // A forgotten stage may have the erased rows. Every node answers, so none has a later catalog that lists it.
+    // A partition's fence fails until it has dropped them.
+    if (catalog_->level < kStagingLevel || catalog_->lost.empty() || catalog_->disowns_forgotten_tables)
+      return void_stage();
+    change(DisownForgotten{}, [](Purge& purge) { purge.void_stage(); });
   }
 
  private:
+  void change(CatalogChange change, void (*then)(Purge&)) {
+    parts_.cluster.change(std::move(change), [self = shared_from_this(), then](Result<Unheard> changed) {
+      if (!changed) return self->done_(std::move(changed));
+      self->catalog_ = self->parts_.cluster.catalog();
+      then(*self);
+    });
+  }
+
+  // A stage is filled from a source, which may still have the erased rows.
+  void void_stage() {
+    const StagedTable* stage = catalog_->stage_of(table_);
+    if (stage == nullptr) return await_drops();
+    change(AbandonStage{table_, stage->table.id}, [](Purge& purge) { purge.await_drops(); });
+  }
+
   // Those of a voided stage or a swapped-out generation must be in the logs before the fences.
   void await_drops(unsigned polls_left = kAskTimeout / kDropPoll) {
     const auto is_pending = [&now = parts_.cluster.catalog()->table_jobs](const auto& job) {

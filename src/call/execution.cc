@@ -19,6 +19,19 @@ std::unexpected<Error> not_stored(const Error& cause) {
   return fail(Code::unavailable, cause.reason, "the result could not be stored: {}", cause.detail);
 }
 
+// A catalog that has gone back to before a swap or a drop lists a table that the partitions have dropped.
+Error with_advice_after_a_rescue(Error missing, const Catalog& catalog, const std::vector<std::string>& tables) {
+  for (const std::string& name : tables) {
+    const TableInfo* table = catalog.find_table(name);
+    if (table == nullptr || !catalog.is_closed_to_sources(*table)) continue;
+    missing.detail += fmt::format(
+        "; if a rescue has forgotten that {0} was replaced, fill it with `tallyhost load {0} --replace` or its "
+        "follower's --copy-again",
+        name);
+  }
+  return missing;
+}
+
 }  // namespace
 
 Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done)
@@ -275,7 +288,8 @@ void Execution::start_over_if_swapped(Error error) {
       const TableInfo* now = parts_.cluster.catalog()->find_table(name);
       return then != nullptr && now != nullptr && then->id != now->id;
     };
-    if (std::ranges::none_of(scope_.version->tables, is_swapped)) return refuse(std::move(error));
+    if (std::ranges::none_of(scope_.version->tables, is_swapped))
+      return refuse(with_advice_after_a_rescue(std::move(error), *parts_.cluster.catalog(), scope_.version->tables));
     TH_PROBE("call_started_over_after_a_swap");
     plans_ = 0;
     receipt_.clear();

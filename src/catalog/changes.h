@@ -142,11 +142,13 @@ struct ReopenTable {
   TableId table;
   std::uint64_t losses = 0;  // Refused unless Catalog::losses() is still this.
 };
+// For a purge: the tables and stages that a rescue has forgotten are dropped from the partitions.
+struct DisownForgotten {};
 
-using CatalogChange =
-    std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
-                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore, AcceptTime,
-                 SetArchive, FinishUpgrade, BeginStage, RenewStage, SwapStage, AbandonStage, SetMirror, ReopenTable>;
+using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
+                                   RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost, BeginRestore,
+                                   RestoreVersion, FinishRestore, AcceptTime, SetArchive, FinishUpgrade, BeginStage,
+                                   RenewStage, SwapStage, AbandonStage, SetMirror, ReopenTable, DisownForgotten>;
 
 // Who asks for a change. It is made only if the token still has the rights by which it was allowed.
 struct Author {

@@ -169,6 +169,12 @@ Result<> run(Catalog& catalog, const ReopenTable& reopen) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const DisownForgotten& /*disown*/) {
+  TH_TRY(check_staging_level(catalog.level));
+  catalog.disowns_forgotten_tables = !catalog.lost.empty();
+  return {};
+}
+
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over) {
   decltype(Catalog::staged)::Wrapped kept;
   for (const auto& [name, stage] : *catalog.staged) {

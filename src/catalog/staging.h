@@ -48,6 +48,7 @@ Result<> run(Catalog& catalog, const SwapStage& swap);
 Result<> run(Catalog& catalog, const AbandonStage& abandon);
 Result<> run(Catalog& catalog, const SetMirror& set);
 Result<> run(Catalog& catalog, const ReopenTable& reopen);
+Result<> run(Catalog& catalog, const DisownForgotten& disown);
 
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over);
 // Those whose table has been altered or dropped.

@@ -1,11 +1,12 @@
 """A rescue closes a table until it is replaced or reopened, and never swaps in or destroys what it cannot vouch for."""
 
+import secrets
 import shutil
 from pathlib import Path
 
 from conftest import StartCluster
 from harness import Cluster
-from stages import ROWS, Table, refusal, rows_of
+from stages import ROWS, SCHEMA, Table, refusal, rows_of
 from test_ids_after_a_rescue import copy_a_keeper, rescue_catalog
 
 
@@ -67,6 +68,30 @@ def test_a_table_whose_swap_is_forgotten_is_closed_and_can_be_replaced(
     rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
     cluster.await_healthy()
     assert table.marks()["closed"] == "1"
-    assert refusal(cluster.retrying("POST", "/v1/query", table.query())) == (500, "table_missing")
+    refused = cluster.retrying("POST", "/v1/query", table.query())
+    assert refusal(refused) == (500, "table_missing")
+    assert f"tallyhost load {table.name} --replace" in refused.json()["detail"]
     table.stage(2).swap().ok()
     assert table.counts() == {2: ROWS}
+
+
+def test_a_purge_erases_a_row_from_a_stage_that_a_rescue_has_forgotten(start_cluster: StartCluster) -> None:
+    cluster = start_cluster()
+    note = {"name": "note", "type": "string", "nullable": True}
+    table = Table(cluster, schema={**SCHEMA, "columns": [*SCHEMA["columns"], note]})
+    secret = secrets.token_hex()
+    row = {"id": ROWS, "generation": 0, "note": secret}
+
+    def holders() -> list[Path]:
+        files = (file for node in cluster.ids for file in cluster.data_dir(node).rglob("*") if file.is_file())
+        return [file for file in files if secret.encode() in file.read_bytes()]
+
+    cluster.insert(table.name, [row])
+    table.stage(1).write([row]).ok()
+    cluster.await_healthy()
+    lose_two_disks(cluster)
+    table.send("DELETE", f"/rows?key={ROWS}").ok()
+    cluster.cli("table", "purge", table.name)
+    assert table.counts() == {0: ROWS}
+    cluster.kill(*cluster.ids)
+    assert holders() == []
