@@ -241,6 +241,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Two equal sales without a key got `200`, and one was stored](equal-bodies-lose-a-sale.md)
 - [`tallyhost test` counted two equal files once](equal-sample-files-count-once.md)
 - [An erased large answer survived in the pieces of an earlier attempt](erased-answer-stays-in-loose-pieces.md)
+- [Erased rows with keys returned with the next load of their file](erased-keys-return-with-their-file.md)
 - [A new or deposed leader replayed an erased result](erased-result-is-replayed.md)
 - [A result that was erased while a node was away outlasted every purge there](erased-result-outlasts-a-catch-up.md)
 - [An erased result stayed on every node that had held its group earlier](erased-result-stays-on-former-holders.md)
