@@ -1,12 +1,14 @@
 """A read of one partition key sees all of a transaction of PostgreSQL, or none of it."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from feeds import stored
-from harness import Cluster
+from harness import PATIENCE_S, Cluster
 from pairs import PLAIN, TWO_ROWS, Pair, server
+from relay import relay
 from servers import Postgres, rejects_in
 
 __all__ = ["server"]
@@ -78,3 +80,20 @@ def test_no_read_sees_half_of_a_transaction_that_outgrows_a_batch(cluster: Clust
     pair.run("insert into $ select n, n, 1 from generate_series(10, 90000) n")
     change = TRANSFER.replace(";", "; update $ set step = step + 1 where account > 1;")
     assert seen_during(pair, change, 3) == {(2, 2)}
+
+
+def test_a_signal_lets_a_half_stored_transaction_end(cluster: Cluster, server: Postgres) -> None:
+    """Otherwise calls would get 503 for as long as the follower is stopped, as it is during an upgrade."""
+    pair, signals = Pair(cluster, server), [signal.SIGTERM]
+
+    def admit(_method: str, _path: str, body: bytes) -> bool:
+        if len(body) > 100_000 and signals:
+            follower.process.send_signal(signals.pop())
+        return True
+
+    with relay(cluster, admit) as url, pair.follow("--url", url, "--token", cluster.token) as follower:
+        follower.await_following()
+        pair.run("insert into $ select n, n, 1 from generate_series(1, 150000) n")
+        assert follower.process.wait(PATIENCE_S) == 0, follower.said()
+    reply = cluster.request("POST", "/v1/query", {"sql": f"select count(*) as n from {pair.name}"})
+    assert reply.ok()["rows"] == [{"n": 150_000}]

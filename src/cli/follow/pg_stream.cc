@@ -40,8 +40,8 @@ Result<> PgStream::run() {
 }
 
 Result<> PgStream::read() {
-  for (bool idle = false; !is_stopping();) {
-    // A verdict must not cut a transaction of which a part is stored.
+  // Neither a signal nor a verdict may cut a transaction of which a part is stored.
+  for (bool idle = false; !is_stopping() || (transaction_ && !sink_.state().sent.empty());) {
     if (!transaction_ && watch_.is_due()) {
       TH_TRY(watch_.look());
       reported_ = {};  // The answer to the next report shows whether the log has more.
