@@ -56,11 +56,13 @@ struct Govern {
   std::vector<std::uint64_t> abandoned;          // Intents.
   bool may_have_forgotten = false;               // The group may have gone on from an old disk.
   Since<3, std::vector<TableId>> lapsed_stages;  // Their leases have ended.
+  Since<3, bool> doubts_time;  // The clocks have come to disagree. Only the archive reads this, from the log.
 
   bool concerns_nodes() const { return !states.empty() || !settled.empty() || !placed.empty(); }
   bool changes_anything() const {
     return concerns_nodes() || time_us || lineage_seed != 0 || !silences_us.empty() || !rooms.empty() ||
-           !lapsed.empty() || lease || !abandoned.empty() || may_have_forgotten || !lapsed_stages->empty();
+           !lapsed.empty() || lease || !abandoned.empty() || may_have_forgotten || !lapsed_stages->empty() ||
+           *doubts_time;
   }
 };
 
@@ -123,6 +125,11 @@ struct EndTokens {
 
 using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
                                     DemoteStage, NoteUnheard, RepeatDrop, SkipIds, RecallTable, NotePurge, EndTokens>;
+
+inline bool doubts_time(const CatalogCommand& command) {
+  const auto* govern = std::get_if<Govern>(&command);
+  return govern != nullptr && *govern->doubts_time;
+}
 
 // Raises the catalog's version if it changes anything, by one but for FoundCatalog and ReplaceCatalog. The same on
 // every node.

@@ -80,6 +80,7 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
   Dating dating{judge_time(catalog, beats), now};
   if (dating_ && dating.known_us)
     dating.known_since_us = dating_->known_us ? dating_->known_since_us : *dating.known_us;
+  dating.begins_doubt = !dating.known_us && (!dating_ || dating_->known_us);
   dating_ = dating;
   if (beats.size() * 2 <= expected) return;
   // A busy gateway lags far more than a host does, and taking its calls away would only sink the other gateways.

@@ -30,6 +30,8 @@ class Liveness {
   // Whether `time_us` is known to be the time of day, and no sweep since `since_us` has left that in doubt. Nothing
   // before the first sweep.
   std::optional<bool> confirms_time(std::int64_t time_us, std::int64_t since_us, Instant now) const;
+  // Whether the last sweep was the first in a row to leave the time in doubt.
+  bool begins_doubt() const { return dating_ && dating_->begins_doubt; }
 
  private:
   struct Record {
@@ -48,6 +50,7 @@ class Liveness {
     std::optional<std::int64_t> known_us;
     Instant at;
     std::int64_t known_since_us = INT64_MIN;
+    bool begins_doubt = false;
   };
 
   // Returns the time of day, if that is known.

@@ -191,6 +191,7 @@ void Governor::sweep() {
 void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples) {
   context_.catalog.absorb_local();
   liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
+  if (liveness_.begins_doubt() && !context_.catalog->archive.empty()) has_unlogged_doubt_ = true;
   std::vector<std::uint64_t> notes;
   for (const Beat& beat : beats) {
     if (beat.rescue->id != 0) notes.push_back(beat.rescue->id);
@@ -216,6 +217,7 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   lease_.govern(govern, beats);
   govern.abandoned = abandoned_intents();
   govern.lapsed_stages.set(context_.env.level, lapsed_stages());
+  govern.doubts_time.set(context_.env.level, has_unlogged_doubt_);
   if (!govern.changes_anything()) return end_round();
   if (govern.concerns_nodes()) governed_at_ = context_.env.loop.now();
   for (const auto& [id, state] : govern.states) log::info("node {} is now {}", id, to_string(state));
@@ -345,7 +347,9 @@ std::vector<TableId> Governor::lapsed_stages() {
 }
 
 void Governor::commit(const CatalogCommand& command) {
-  context_.replicas.propose(kCatalogGroup, encode(command), [this](const Result<Bytes>& /*outcome*/) {
+  const bool logs_doubt = doubts_time(command);
+  context_.replicas.propose(kCatalogGroup, encode(command), [this, logs_doubt](const Result<Bytes>& outcome) {
+    if (outcome && logs_doubt) has_unlogged_doubt_ = false;
     context_.catalog.absorb_local();
     end_round();
   });

@@ -59,7 +59,8 @@ class Governor {
   Term vetted_term_;   // The last in which a sweep found no later copy.
   Term settled_term_;  // The last in which a sweep found no tokens to end.
   std::vector<std::uint64_t> settled_notes_;
-  std::size_t failed_looks_ = 0;  // Into the copies of strangers, in a row.
+  std::size_t failed_looks_ = 0;     // Into the copies of strangers, in a row.
+  bool has_unlogged_doubt_ = false;  // About the time. A successor may be the one to archive that stretch.
   bool in_round_ = false;
   bool woken_ = false;
   Timer timer_;
