@@ -61,6 +61,23 @@ def test_a_late_file_stops_it_only_if_it_would_undo_a_newer_one(cluster: Cluster
         follower.until(lambda: stored(cluster, table)[:2] == OLD)
 
 
+@pytest.mark.parametrize("text", ["", text_of([]), text_of([(9, 1, 1)])])
+def test_the_copy_of_a_truncated_log_undoes_none_of_its_later_rows(cluster: Cluster, tmp_path: Path, text: str) -> None:
+    """They were written between the copy and the truncation, so only the table has them."""
+    table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD + NEW), 200)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    copy = put(tmp_path / "log.csv.1", text_of(OLD), 100)
+    log.write_text(text)
+    for _ in range(2):
+        with following(cluster, table, tmp_path) as follower:
+            assert not catches_up(cluster, table, follower) and "log.csv.1: it is older than" in follower.failure()
+    copy.unlink()
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table)[:3] == NEW
+
+
 def test_the_late_tail_of_an_older_file_undoes_no_newer_one(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
     old = put(tmp_path / "old.csv", text_of(OLD[:1]), 100)

@@ -133,6 +133,7 @@ class Folder {
       if (!left_out_.contains(path)) fmt::print(stderr, "{}: it is left out for its extension\n", printable(path));
     }
     left_out_ = std::move(found.left_out);
+    empty_ = std::move(found.empty);
     std::erase_if(files_, [&found](const auto& file) { return !found.files.contains(file.first); });
     oldest_first_.clear();
     for (const auto& [whole_path, one] : found.files) {
@@ -273,9 +274,11 @@ class Folder {
   Result<> check_order(const Watched& late, const CheckedFile& late_file) {
     const Applied own = late.applied.value_or(Applied());
     if (own.rows == late_file.rows()) return {};
+    TH_TRY(check_emptied_files(late_file));
     for (Watched* newer : oldest_first_) {
       if (newer->stamp.modified_ns <= late.stamp.modified_ns) continue;
       if (!newer->applied) newer->applied = TH_TRY(look_ahead(*newer));
+      if (newer->applied->are_gone) TH_TRY(check_gone_rows(late_file, newer->path, newer->applied->written_ns));
       const std::vector<RowClash> clashes = find_clashes(own, late_file.rows(), late_file.snapshot().modified_ns(),
                                                          *newer->applied, newer->applied_before);
       if (clashes.empty()) continue;
@@ -283,6 +286,16 @@ class Folder {
       TH_TRY(newer->confirm(read));
       for (const RowClash& clash : clashes) TH_TRY(check_late_rows(follower_.table(), late_file, read.file, clash));
     }
+    return {};
+  }
+
+  Result<> check_emptied_files(const CheckedFile& late_file) {
+    std::vector<std::string> newer;
+    for (const auto& [whole_path, stamp] : empty_) {
+      if (stamp.modified_ns > late_file.snapshot().modified_ns()) newer.push_back(whole_path);
+    }
+    for (const SourceRecord& record : TH_TRY(follower_.table().find_sources(follower_.client(), newer)))
+      TH_TRY(check_gone_rows(late_file, record.name, record.origin->modified_ns));
     return {};
   }
 
@@ -308,6 +321,7 @@ class Folder {
   std::map<std::string, Watched> files_;  // As in FolderScan.
   std::vector<Watched*> oldest_first_;
   std::set<std::string> left_out_;
+  std::map<std::string, Stamp> empty_;
 };
 
 Result<> check_open(const load::RemoteTable& table) {

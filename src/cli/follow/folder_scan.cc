@@ -19,9 +19,13 @@ Result<bool> add(FolderScan& scan, const std::string& path, bool is_listed, bool
   if (!error && stat(whole.c_str(), &status) != 0) error.assign(errno, std::generic_category());
   if (error == std::errc::no_such_file_or_directory) return false;
   if (error) return system_failure("read", path, error.value());
-  if (!S_ISREG(status.st_mode) || status.st_size == 0) return true;
+  if (!S_ISREG(status.st_mode)) return true;
   const Stamp stamp{absl::ToUnixNanos(absl::TimeFromTimespec(status.st_mtim)), status.st_ino,
                     static_cast<std::uint64_t>(status.st_size)};
+  if (stamp.size_bytes == 0) {
+    scan.empty[whole] = stamp;
+    return true;
+  }
   const auto [file, is_first] = scan.files.try_emplace(whole, path, stamp, is_listed);
   if (is_first || !is_listed) return true;
   const FolderValues values = folder_values(path);

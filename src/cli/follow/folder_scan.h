@@ -22,6 +22,7 @@ struct FolderScan {
 
   std::map<std::string, FoundFile> files;  // By their whole paths without links, so that each is there once.
   std::set<std::string> left_out;          // For their extensions.
+  std::map<std::string, Stamp> empty;      // Like `files`, for those without bytes.
   bool is_settled = true;                  // Otherwise a file has gone meanwhile, and its packed form may be missing.
 };
 
