@@ -6,6 +6,7 @@ namespace tallybench {
 namespace {
 
 constexpr int64_t kBatchRows = 1 << 20;
+constexpr int64_t kCallEveryUs = 500;  // Traffic that changes with time is drawn as at 2,000 calls a second.
 
 // Writes a one-dimensional array in version 1.0 of NumPy's format.
 template <typename Value>
@@ -55,11 +56,13 @@ Json describe(const Call& call) {
   return out;
 }
 
-Json sample_calls(const Traffic& traffic, const RunOptions& options, int64_t rows, size_t calls, size_t answers) {
+Json sample_calls(const Ledger& ledger, const RunOptions& options, int64_t rows, size_t calls, size_t answers) {
+  int64_t wall_us = options.traffic.started_unix_us;
+  const Traffic traffic(ledger, options.traffic, [&] { return wall_us; });
   Random random(options.traffic.seed, 1);
   Json out = {{"lists", Json::array()}, {"calls", Json::array()}};
   std::vector<Question> questions;
-  for (size_t i = 0; i < calls; ++i) {
+  for (size_t i = 0; i < calls; ++i, wall_us += kCallEveryUs) {
     const Call call = traffic.draw(random, options.types, traffic.ledger().clock(rows));
     out["calls"].push_back(describe(call));
     if (i < answers) questions.push_back({call, rows, rows});
@@ -87,9 +90,8 @@ Json export_ledger(const State& state, const RunOptions& options, const std::fil
     run.traffic.whales = name.ends_with("whales");
     run.types = run.traffic.whales ? "A" : name;
     if (name.starts_with("mix")) run.types = options.types;
-    const Traffic traffic(ledger, run.traffic);
     write_json(folder / (name + ".json"),
-               sample_calls(traffic, run, state.rows, calls, name == "V" ? (answers + 9) / 10 : answers));
+               sample_calls(ledger, run, state.rows, calls, name == "V" ? (answers + 9) / 10 : answers));
   }
   Json about = {{"ledger", state.ledger}, {"rows", state.rows}, {"seed", options.traffic.seed}, {"kinds", kKinds}};
   for (uint32_t country = 0; country < kCountries; ++country) about["countries"].push_back(country_name(country));

@@ -23,6 +23,7 @@ class Search {
     RunOptions run = run_;
     // A new menu of filters would need a new warm-up, so the trials of one search share theirs.
     if (run.is_history()) run.traffic.menu_seed = run.traffic.menu_seed.value_or(run.traffic.seed);
+    run.traffic.edits_seed = run.traffic.seed;  // Its edits go on from one trial to the next.
     if (run.is_history() && !trials_.empty()) run.warmup_s = std::min(run.warmup_s, kHoldWarmUpS);
     run.traffic.seed += trials_.size();
     run.schedule = {{rate, std::llround(length_s * kSecondUs)}};

@@ -28,6 +28,7 @@ struct Arguments {
   double seconds = 10;
   bool timeline = false;
   std::string mix = "recent";
+  bool fresh = false;
   std::string only_class = "mix";
   double rankings_rate = 21;
   std::vector<int> through;
@@ -91,14 +92,23 @@ void add_traffic_options(CLI::App& app, RunOptions& run) {
 void add_mix_option(CLI::App& app, Arguments& args) {
   app.add_option("--mix", args.mix)->check(CLI::IsMember({"recent", "history", "desk"}));
   TrafficShape& traffic = args.run.traffic;
-  app.add_option("--menu", traffic.menu, "Filters on the menu of the history mix")->check(CLI::Range(16, 5000));
+  auto* menu =
+      app.add_option("--menu", traffic.menu, "Filters on the menu of the history mix")->check(CLI::Range(16, 5000));
+  app.add_option("--menu-seed", traffic.menu_seed, "Seed of the lists and the menu of filters [--seed]");
   app.add_flag("--sql", traffic.sql, "Ask for summaries and tops in SQL");
-  app.add_option("--zone-minutes", traffic.zone_minutes, "By which calendar windows are ahead of UTC")
-      ->check(CLI::Range(-1440, 1440));
+  auto* zone = app.add_option("--zone-minutes", traffic.zone_minutes, "By which calendar windows are ahead of UTC")
+                   ->check(CLI::Range(-1440, 1440));
+  app.add_flag("--moving-zones", traffic.moving_zones, "Calendar windows go to another zone every minute")
+      ->excludes(zone);
+  app.add_flag("--fresh", args.fresh, "Every call without a list is of class I");
+  app.add_flag("--edits", traffic.edits, "Every 3 s a filter of the menu gets a new value")->excludes(menu);
 }
 
 void choose_classes(Arguments& args) {
   args.run.types = args.mix == "recent" ? kRecentMix : kHistoryMix;
+  if (args.fresh) args.run.types = kFreshMix;
+  if (args.mix == "recent" && (args.fresh || args.run.traffic.edits))
+    throw std::runtime_error("this is a variant of the history mix: add --mix history");
   if (args.mix == "desk" && args.only_class == "mix") args.run.rankings_rate = args.rankings_rate;
   if (args.only_class != "mix") args.run.types = args.only_class;
 }
@@ -110,7 +120,6 @@ void add_driver_options(CLI::App& app, Arguments& args) {
       ->check(CLI::IsMember({"mix", "A", "B", "C", "D", "E", "F", "G", "H", "I", "J", "K", "L", "N", "V"}));
   app.add_option("--rankings-rate", args.rankings_rate, "Calls a second of K and L that the desk mix adds to history")
       ->check(CLI::Range(0.0, 1e6));
-  app.add_option("--menu-seed", run.traffic.menu_seed, "Seed of the lists and the menu of filters [--seed]");
   app.add_flag("!--no-replaces", run.replaces, "Leave the replacements out of the history mix");
   app.add_flag("--whales", run.traffic.whales, "Allow the 100 busiest accounts in the lists");
   app.add_option("--threads", run.threads, "Threads that make calls")->check(CLI::Range(1, 256));

@@ -22,7 +22,7 @@ constexpr int64_t kPatientDeadlineMs = 60'000;  // the longest that a node allow
 
 void sleep_until(int64_t time_us) { std::this_thread::sleep_for(std::chrono::microseconds(time_us - now_us())); }
 
-double unix_s() { return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count(); }
+double unix_s() { return seconds(unix_us()); }
 
 std::atomic<bool> asked_to_end = false;
 

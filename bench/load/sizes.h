@@ -28,6 +28,7 @@ inline const std::map<std::string, State>& named_sizes() {
       {"share", {.ledger = share, .rows = kYearRows / share.slice}},
       {"hot-share", {.ledger = hot, .rows = (kYearRows / hot.slice) + 1}},
       {"three-shares", {.ledger = three, .rows = kYearRows / three.slice}},
+      {"true-host", {.ledger = three, .rows = kYearRows / three.slice}},
       {"rack", {.ledger = rack, .rows = kMonthRows / rack.slice}},
   };
   return sizes;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+#include <set>
 #include <unordered_set>
 
 #include "in_sql.h"
@@ -14,6 +16,9 @@ enum class Column : uint8_t { kAmount, kRisk, kCountry };
 constexpr std::array<std::pair<Column, size_t>, 3> kMenuParts = {
     {{Column::kAmount, 6}, {Column::kRisk, 3}, {Column::kCountry, 7}}};
 constexpr size_t kNewThresholds = 20'000;  // enough for 1,000 s at 2,000 calls a second
+constexpr int64_t kEditEveryUs = 3 * kSecondUs;
+constexpr size_t kEditedMenus = 2 * kHourUs / kEditEveryUs;  // after which they repeat
+constexpr size_t kCountryRestEdits = 30;  // there are too few for each to be new, so one may return after so many
 
 std::vector<uint32_t> draw_accounts(const Ledger& ledger, const Distribution& activity, const TrafficShape& shape,
                                     Random& random) {
@@ -30,6 +35,11 @@ std::vector<uint32_t> draw_accounts(const Ledger& ledger, const Distribution& ac
 }
 
 Column draw_column(Random& random) { return static_cast<Column>(random.between(0, kMenuParts.size())); }
+
+Column column_of(const Filter& filter) {
+  if (filter.min_amount) return Column::kAmount;
+  return filter.min_risk ? Column::kRisk : Column::kCountry;
+}
 
 // Adds a test of one column to `filter`.
 Filter draw_filter(const Ledger& ledger, Column column, Random& random, Filter filter = {}) {
@@ -74,11 +84,10 @@ std::string_view Call::route_name() const {
 
 std::string Call::path() const { return fmt::format("/services/risk/{}", route_name()); }
 
-Traffic::Traffic(const Ledger& ledger, const TrafficShape& shape)
+Traffic::Traffic(const Ledger& ledger, const TrafficShape& shape, WallClock wall_clock)
     : ledger_(&ledger),
-      sql_(shape.sql),
-      window_scale_(shape.window_scale),
-      zone_us_(shape.zone_minutes * kMinuteUs),
+      shape_(shape),
+      wall_clock_(std::move(wall_clock)),
       popularity_(Distribution::zipf(shape.lists, 1.0)),
       menu_popularity_(Distribution::zipf(shape.menu, 1.0)) {
   Random random(shape.menu_seed.value_or(shape.seed), 0);
@@ -90,30 +99,62 @@ Traffic::Traffic(const Ledger& ledger, const TrafficShape& shape)
     }
     list_texts_.push_back(ids.dump());
   }
-  draw_menu(shape.menu, random, Random(shape.seed, UINT64_MAX));
+  draw_menu(shape.menu, random);
+  if (shape.edits) draw_edits(Random(shape.edits_seed.value_or(shape.seed), UINT64_MAX - 1));
+  draw_new_thresholds(Random(shape.seed, UINT64_MAX));
 }
 
-void Traffic::draw_menu(uint32_t size, Random random, Random own_random) {
-  std::unordered_set<int32_t> amounts;
+void Traffic::draw_menu(uint32_t size, Random random) {
+  std::vector<Filter>& menu = menus_.emplace_back();
   const auto add = [&](size_t count, const auto& draw_one) {
-    for (const size_t end = menu_.size() + count; menu_.size() < end;) {
+    for (const size_t end = menu.size() + count; menu.size() < end;) {
       const Filter filter = draw_one();
-      if (std::ranges::count(menu_, filter) > 0) continue;
-      if (filter.min_amount) amounts.insert(*filter.min_amount);
-      menu_.insert(menu_.begin() + random.between(0, std::ssize(menu_) + 1), filter);
+      if (std::ranges::count(menu, filter) > 0) continue;
+      menu.insert(menu.begin() + random.between(0, std::ssize(menu) + 1), filter);
     }
   };
   for (const auto& [column, count] : kMenuParts) add(count, [&] { return draw_filter(*ledger_, column, random); });
-  add(std::min<size_t>(size / 10, size - menu_.size()), [&] {
+  add(std::min<size_t>(size / 10, size - menu.size()), [&] {
     Filter filter;
     while (filter.columns() < 2) filter = draw_filter(*ledger_, draw_column(random), random, filter);
     return filter;
   });
-  add(size - menu_.size(), [&] { return draw_filter(*ledger_, draw_column(random), random); });
+  add(size - menu.size(), [&] { return draw_filter(*ledger_, draw_column(random), random); });
+}
+
+void Traffic::draw_edits(Random random) {
+  std::set<Filter> used(menus_.front().begin(), menus_.front().end());
+  const auto is_new = [&](const Filter& filter) {
+    if (!filter.country) return used.insert(filter).second;
+    return std::ranges::none_of(menus_ | std::views::reverse | std::views::take(kCountryRestEdits),
+                                [&](const auto& menu) { return std::ranges::count(menu, filter) > 0; });
+  };
+  while (menus_.size() < kEditedMenus) {
+    std::vector<Filter> menu = menus_.back();
+    Filter& edited = menu[random.between(0, std::ssize(menu))];
+    while (!is_new(edited)) edited = draw_filter(*ledger_, column_of(edited), random);
+    menus_.push_back(std::move(menu));
+  }
+}
+
+void Traffic::draw_new_thresholds(Random random) {
+  std::unordered_set<int32_t> amounts;
+  for (const Filter& filter : menus_ | std::views::join) {
+    if (filter.min_amount) amounts.insert(*filter.min_amount);
+  }
   while (new_thresholds_.size() < kNewThresholds) {
-    const int32_t amount = ledger_->draw_amount(own_random);
+    const int32_t amount = ledger_->draw_amount(random);
     if (amounts.insert(amount).second) new_thresholds_.push_back(amount);
   }
+}
+
+Filter Traffic::draw_from_menu(Random& random) const {
+  const auto edits = static_cast<size_t>((wall_clock_() - shape_.started_unix_us) / kEditEveryUs);
+  return menus_[edits % menus_.size()][menu_popularity_.draw(random.next())];
+}
+
+int64_t Traffic::zone_us() const {
+  return shape_.moving_zones ? moving_zone_us(wall_clock_()) : shape_.zone_minutes * kMinuteUs;
 }
 
 Call Traffic::draw(Random& random, std::string_view types, int64_t present_us, bool may_be_settled) const {
@@ -138,7 +179,7 @@ void Traffic::draw_recent(Random& random, Call& call, int64_t present_us, bool m
   call.to_us = present_us - (call.settled ? 2 * kHourUs : 0);
   const int64_t length_us =
       call.listed ? random.between(12 * kHourUs, 24 * kHourUs) : random.between(30 * kMinuteUs, 90 * kMinuteUs);
-  call.from_us = call.to_us - std::llround(static_cast<double>(length_us) * window_scale_);
+  call.from_us = call.to_us - std::llround(static_cast<double>(length_us) * shape_.window_scale);
   if (call.listed) call.list = draw_list(random);
   if (random.between(0, 2) == 0) return;
   call.filter = draw_filter(*ledger_, draw_column(random), random);
@@ -151,12 +192,12 @@ void Traffic::draw_history(Random& random, Call& call, int64_t present_us) const
   if (unseen) {
     call.filter.min_amount = new_threshold();
   } else if (percent < 50) {
-    call.filter = menu_[menu_popularity_.draw(random.next())];
+    call.filter = draw_from_menu(random);
   }
   const Window history{ledger_->clock(0), present_us};
   const int64_t longest_us = unseen ? std::min(kDayUs, history.length_us()) : history.length_us();
   if (call.type == 'H') {
-    call.set_window(calendar_window(random, history, unseen ? Periods::kDays : Periods::kAny, zone_us_));
+    call.set_window(calendar_window(random, history, unseen ? Periods::kDays : Periods::kAny, zone_us()));
   } else if (call.type == 'I') {
     const double length_us = random.log_uniform(kHourUs, static_cast<double>(std::max(kHourUs, longest_us)));
     call.set_window(window_anywhere(random, history, std::llround(length_us)));
@@ -168,7 +209,7 @@ void Traffic::draw_history(Random& random, Call& call, int64_t present_us) const
 }
 
 void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
-  if (random.between(0, 4) == 0) call.filter = menu_[menu_popularity_.draw(random.next())];
+  if (random.between(0, 4) == 0) call.filter = draw_from_menu(random);
   const Window history{ledger_->clock(0), present_us};
   const auto last = [&](size_t shortest, size_t choices) {
     const auto lengths_us = std::span(kLastLengthsUs).subspan(shortest, choices);
@@ -179,7 +220,7 @@ void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
                                                  : 1 + random.between(0, ledger_->shape().merchants);
     call.set_window(last(1, 5));
   } else if (call.type == 'K') {
-    call.set_window(random.between(0, 4) == 0 ? calendar_window(random, history, Periods::kMonths, zone_us_)
+    call.set_window(random.between(0, 4) == 0 ? calendar_window(random, history, Periods::kMonths, zone_us())
                                               : last(1, 3));
   } else {
     call.set_window(last(0, 2));
@@ -187,7 +228,7 @@ void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
   if (call.route == Route::kMovers) call.from_us -= call.to_us - call.from_us;
 }
 
-bool Traffic::is_query(const Call& call) const { return sql_ && has_sql(call); }
+bool Traffic::is_query(const Call& call) const { return shape_.sql && has_sql(call); }
 
 std::string Traffic::body(const Call& call) const {
   if (is_query(call)) return query_body(*ledger_, call, list_texts_[call.list]);

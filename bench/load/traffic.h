@@ -13,6 +13,7 @@ constexpr int64_t kMinRatedRows = 100;
 // A letter for each class, repeated by its share of the calls. README.md describes them. V is velocity, in neither.
 constexpr std::string_view kRecentMix = "AAAAAABBCD";
 constexpr std::string_view kHistoryMix = "EEEEEEEEFFFFGGGGHHHI";
+constexpr std::string_view kFreshMix = "EEEEEEEEIIIIIIIIIIII";
 constexpr std::string_view kRankingsMix = "KKKKKKKKKKKKKKKKKKKKL";
 // These share the writes and the menu of the history mix. N has a new filter over all history.
 constexpr std::string_view kHistoryClasses = "EFGHIJKLN";
@@ -63,16 +64,22 @@ struct TrafficShape {
   uint32_t lists = 2000;
   uint32_t min_list = 50;
   uint32_t max_list = 1000;
-  double window_scale = 1;  // for the recent mix
-  uint32_t menu = 16;       // filters; of any beyond the usual 16, so many have two columns that a tenth of all do
-  int zone_minutes = 0;     // by which the calendar is ahead of UTC
-  bool sql = false;         // asks in SQL what in_sql.h can
+  double window_scale = 1;    // for the recent mix
+  uint32_t menu = 16;         // filters; of any beyond the usual 16, so many have two columns that a tenth of all do
+  int zone_minutes = 0;       // by which the calendar is ahead of UTC
+  bool sql = false;           // asks in SQL what in_sql.h can
+  bool moving_zones = false;  // the calendar is in another zone in each minute of the wall clock
+  bool edits = false;         // every 3 s from `started_unix_us` on, a filter of the menu gets a new value
+  std::optional<uint64_t> edits_seed;  // if it is not `seed`
+  int64_t started_unix_us = unix_us();
 };
 
 // The account lists and the filters of one run, and calls drawn over them. Any thread may use it.
 class Traffic {
  public:
-  Traffic(const Ledger& ledger, const TrafficShape& shape);
+  using WallClock = std::function<int64_t()>;
+
+  Traffic(const Ledger& ledger, const TrafficShape& shape, WallClock wall_clock = unix_us);
 
   const Ledger& ledger() const { return *ledger_; }
   // Distinct accounts. Each list is drawn from all accounts, and keeps those that the ledger holds, which may be none.
@@ -87,19 +94,22 @@ class Traffic {
   std::string body(const Call& call) const;
 
  private:
-  void draw_menu(uint32_t size, Random random, Random own_random);
+  void draw_menu(uint32_t size, Random random);
+  void draw_edits(Random random);
+  void draw_new_thresholds(Random random);
+  Filter draw_from_menu(Random& random) const;
+  int64_t zone_us() const;
   void draw_recent(Random& random, Call& call, int64_t present_us, bool may_be_settled) const;
   void draw_history(Random& random, Call& call, int64_t present_us) const;
   void draw_desk(Random& random, Call& call, int64_t present_us) const;
 
   const Ledger* ledger_;
-  bool sql_;
-  double window_scale_;
-  int64_t zone_us_;
+  TrafficShape shape_;
+  WallClock wall_clock_;
   Distribution popularity_, menu_popularity_;
   std::vector<std::vector<uint32_t>> lists_;
   std::vector<std::string> list_texts_;
-  std::vector<Filter> menu_;
+  std::vector<std::vector<Filter>> menus_;  // the first, and the one after each edit
   std::vector<int32_t> new_thresholds_;
   mutable std::atomic<size_t> thresholds_used_ = 0;
 };

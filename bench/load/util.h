@@ -27,6 +27,11 @@ inline int64_t now_us() {
   return std::chrono::duration_cast<microseconds>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
+inline int64_t unix_us() {
+  using std::chrono::microseconds;
+  return std::chrono::duration_cast<microseconds>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 inline double seconds(int64_t span_us) { return static_cast<double>(span_us) / kSecondUs; }
 
 // Calls work(0) to work(count - 1), started in order, on up to `threads` threads. An exception stops the rest.

@@ -61,4 +61,11 @@ Window calendar_window(Random& random, Window history, Periods allowed, int64_t 
           period_start(period, history.to_us, chosen - 1) - zone_us};
 }
 
+int64_t moving_zone_us(int64_t wall_us) {
+  constexpr int64_t kQuarterUs = 15 * kMinuteUs;
+  constexpr int64_t kZones = kDayUs / kQuarterUs;
+  constexpr int64_t kStride = 37;  // has no factor in common with kZones
+  return ((wall_us / kMinuteUs * kStride % kZones) - (kZones / 2)) * kQuarterUs;
+}
+
 }  // namespace tallybench
