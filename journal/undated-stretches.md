@@ -25,9 +25,18 @@ So an undated round stores a segment even when it is idle, as does the first dat
 
 A guess never lies before the last point. Otherwise a clock that is an hour slow would move the span's end back, and hide an hour of dated times.
 
+## A doubt that the keeper has not seen
+
+The archive can be held up during a doubt, and the catalog can get another leader before the next point. At first only the old leader's memory had the doubt, and the stretch counted as dated.
+
+| Option | Outcome |
+|---|---|
+| A new leader calls the time since the last point undated | Refuses the seconds around every failover, and all of every outage of the folder that has one |
+| The catalog keeps the time of the last doubt | The keeper must compare it with its last point, by the very clocks that are in doubt. A count would need a field in the head |
+| **The leader puts the start of each doubt into the catalog's log** | Chosen. The segment that holds the entry is undated, whoever writes it and however late. It costs one entry for each doubt and term, and only with an archive |
+
 ## What is left
 
-If the archive is held up during the doubt, and the catalog also gets another leader before the next point, no point says so. Commands in that stretch keep their leaders' dates.
-A new leader could call the time since the last point undated, but that would refuse the seconds around every failover, and all of every outage of the folder that has one. The catalog could record each doubt, which has not been built.
+A doubt needs a sweep, and so a leader of the catalog that lasts until its next entry. Without one, commands keep their leaders' dates.
 
 **Tests:** `Liveness.Confirms*`, and `tests/archive/test_clocks_around_a_restore.py`.

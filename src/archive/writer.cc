@@ -29,6 +29,13 @@ void move_all(std::vector<Done<>>& from, std::vector<Done<>>& to) {
 
 bool is_cut(const Result<LogPage>& page) { return !page && page.error().code == Code::expired; }
 
+bool has_doubt_about_time(const LogPage& of_catalog) {
+  return std::ranges::any_of(of_catalog.commands, [](const LoggedCommand& logged) {
+    const Result<CatalogCommand> command = decode<CatalogCommand>(logged.bytes);
+    return command && doubts_time(*command);
+  });
+}
+
 // A head shows that a damaged label was this one, under this key. A missing one is never put back.
 Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
   const Result<Label> found = read<Label>(store, kLabelName);
@@ -305,7 +312,10 @@ void Writer::take(Epoch epoch, Reading reading) {
     head_.logged[page->group.value] = page->through;
     unchecked_sums_[page->group.value] = 0;
     if (page->through > page->after) head_.sums[page->group.value] = page->sum;
-    if (page->group == kCatalogGroup) wanted_artifacts_.merge(deployed_modules(*page));
+    if (page->group == kCatalogGroup) {
+      wanted_artifacts_.merge(deployed_modules(*page));
+      segment.is_undated.set(context_.env.level, has_doubt_about_time(*page));
+    }
     for (const LoggedCommand& command : page->commands) {
       if (head_.growing) head_.spans.back().log_bytes += command.bytes.size();
     }
@@ -313,6 +323,7 @@ void Writer::take(Epoch epoch, Reading reading) {
   }
   if (trouble_.empty() && !has_more) segment.point = reading.point_at(epoch);
   const bool is_stored = (segment.point && date(segment)) || !segment.pages.empty();
+  if (*segment.is_undated) is_undated_ = true;  // Also in a round without a point.
   if (is_stored) keep_idle_point();
   const auto name = is_stored ? std::optional(head_.segment_name(head_.segments++)) : std::nullopt;
   if (segment.point) extend(*segment.point);
@@ -329,7 +340,7 @@ bool Writer::date(Segment& segment) {
   std::int64_t& time_us = segment.point->time_us;
   const std::int64_t last_us = head_.growing ? head_.spans.back().until.time_us : time_us;
   const std::int64_t present_us = time_us + (context_.env.loop.now() - round_began_).count();
-  const bool is_undated = context_.cluster.confirms_time(present_us, last_us) != true;
+  const bool is_undated = *segment.is_undated || context_.cluster.confirms_time(present_us, last_us) != true;
   segment.is_undated.set(context_.env.level, is_undated);
   // A slow guess must not hide the dated times before it.
   if (is_undated) time_us = std::max(time_us, last_us + 1);

@@ -252,6 +252,44 @@ def test_two_restarts_beside_a_stopped_node_keep_the_true_time(start_cluster: St
         assert rows_of(restored(start_cluster, folder, "--to", moment)) == rows + first + second
 
 
+@pytest.mark.parametrize("ahead_s", [-10, 0])
+def test_a_new_keeper_knows_whether_the_clocks_disagreed_while_the_archive_was_held_up(
+    start_cluster: StartCluster, tmp_path: Path, ahead_s: int
+) -> None:
+    source, folder = start_cluster(nodes=3, partitions=2), tmp_path / "archive"
+    source.create_table("notes", EXPIRING)
+    source.insert("notes", rows := [row(0, 0, cents=1)])
+    source.cli("archive", "start", folder)
+    source.kill(*source.ids)
+    folder.rename(tmp_path / "aside")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", fast_clock(tmp_path, ahead_s))
+        source.start(2)
+    source.start(1)
+    time.sleep(12)
+    source.insert("notes", first := [row(1, 0, cents=1)], node=1)
+    time.sleep(1)
+    between = now()
+    time.sleep(1)
+    second = [row(n, 0, cents=1) for n in range(2, 10)]
+    source.insert("notes", second, node=1)
+    source.start(3)
+    for node in (2, 1):
+        time.sleep(2)  # The nodes compare their clocks each second.
+        source.stop(node)
+        source.start(node)
+    (tmp_path / "aside").rename(folder)
+    written = now()
+    eventually(lambda: (source.status()["archive"]["until"] or "") > written, "the archive to catch up")
+    source.cli("archive", "stop")
+    if ahead_s == 0:
+        assert rows_of(restored(start_cluster, folder, "--to", between)) == rows + first
+        return
+    before, after = re.findall(r"--to (\S+Z)", refusal(folder, "--to", between))
+    assert rows_of(restored(start_cluster, folder, "--to", before)) == rows
+    assert rows_of(restored(start_cluster, folder, "--to", after)) == rows + first + second
+
+
 def test_an_archive_that_begins_undated_refuses_its_first_times(start_cluster: StartCluster, tmp_path: Path) -> None:
     source, folder = start_cluster(nodes=3, partitions=2), tmp_path / "archive"
     source.create_table("notes", EXPIRING)
