@@ -153,6 +153,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [A renamed table cannot be copied again after `--end`](copy-again-refused-after-end-and-rename.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
+- [The copy of a truncated log undid that log's last rows](copy-of-a-log-undoes-its-last-rows.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
 - [A truncated log loses its opening if its copy takes the name of another quiet log](copy-under-a-quiet-logs-name.md)
