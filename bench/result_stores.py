@@ -16,7 +16,7 @@ from pathlib import Path
 
 from confinement import forget_pages, memory_group
 from local_cluster import add_cluster_options, build_driver, execute, resolve_cluster_options
-from pinned_cluster import LAYOUTS, Layout, Pinned, add_pinning_options, pinned_cluster, split_cores
+from pinned_cluster import LAYOUTS, Confines, Layout, Pinned, add_pinning_options, pinned_cluster, split_cores
 
 PEAK = 2000
 DAY_S = 86400
@@ -28,10 +28,10 @@ LAYOUTS["result-stores"] = Layout(partitions=3, hosts=3, replicas=3, gateways=3,
 
 class Gateways(Pinned):
     def start(self, node: int) -> None:
-        if node in self.gateways and node not in self._groups:
+        if node in self.gateways and node not in self.confines:
             forget_pages(self.data_folder(node))
             cap_bytes = FIXED_MEMORY_BYTES + MEMORY_BYTES // self.args.one_in
-            self._groups[node] = self._cleanup.enter_context(memory_group(cap_bytes, node))
+            self.confines[node] = Confines(self._cleanup.enter_context(memory_group(cap_bytes, node)))
         up = self.args.up
         self.args.up = [*up, "--memory", MEMORY_BYTES] if node in self.gateways else up
         super().start(node)

@@ -19,6 +19,8 @@ PEAK_SHARE = 0.7
 
 
 def scenarios_of(size: str) -> list[str]:
+    if size == "true-host":
+        return [name for name in fault_scenarios.OF_A_RACK if name != "resize"]
     if size in LAYOUTS:
         return list(fault_scenarios.OF_A_RACK if size == "rack" else fault_scenarios.OF_ONE_HOST)
     return [*peak_scenarios.SCENARIOS, *skew_scenarios.SCENARIOS]
@@ -59,7 +61,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def run_pinned(args: argparse.Namespace, driver: Path, scratch: Path) -> Iterator[str]:
     cluster = Pinned(args, driver, args.dir or scratch / "cluster", [])
-    if args.size == "rack":
+    if args.size in ("rack", "true-host"):
         fault_scenarios.preload_troubles(cluster)
     with pinned_cluster(cluster):
         fault_scenarios.warm_up(cluster)
