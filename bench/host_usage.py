@@ -1,4 +1,4 @@
-"""What a pinned host uses of its core, its disk and its memory, by the kernel's counts. So any build can be measured."""
+"""What a pinned host uses of its core, its disk and its memory, by the kernel's counts. They suit any build."""
 
 import contextlib
 import itertools

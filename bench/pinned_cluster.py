@@ -91,7 +91,8 @@ class Pinned(Cluster):
 
     def _driver_command(self, arguments: Sequence[object]) -> list[str]:
         through = [] if arguments[0] == "load" else ["--through", *self.gateways]
-        zones = ["--moving-zones"] if self.handicaps and arguments[0] in ("run", "goodput") else []
+        has_zones = "--zone-minutes" in arguments or "--reports" in arguments
+        zones = ["--moving-zones"] if self.handicaps and arguments[0] in ("run", "goodput") and not has_zones else []
         return super()._driver_command([*arguments, *through, *zones])
 
     def _port(self, node: int) -> int:
