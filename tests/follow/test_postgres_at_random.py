@@ -87,6 +87,7 @@ class Nemesis:
         self._plan: tuple[Follower, str, int, int] | None = None
         self._step = -1
         self._struck: tuple[str, int, Callable[[], Response]] | None = None
+        self._striking = threading.Lock()  # A kill that is still under way would stop the node that mend() starts.
         self.has_struck = threading.Event()
 
     def plan(self, follower: Follower, fault: str, step: int, node: int) -> None:
@@ -94,6 +95,10 @@ class Nemesis:
         self.has_struck.clear()
 
     def admit(self, method: str, path: str, _body: bytes) -> bool:
+        with self._striking:
+            return self._strike_if_due(method, path)
+
+    def _strike_if_due(self, method: str, path: str) -> bool:
         if self._plan is None or path.startswith("/v1/cluster") or (self._step < 0 and "/stage" not in path):
             return True
         self._step += 1
@@ -116,7 +121,8 @@ class Nemesis:
 
     def mend(self, follower: Follower) -> None:
         """Ends the plan, and starts what it has killed."""
-        self._plan, (fault, node, request), self._struck = None, self._struck or ("", 0, None), None
+        with self._striking:
+            self._plan, (fault, node, request), self._struck = None, self._struck or ("", 0, None), None
         if fault == "node killed":
             self._cluster.start(node)
         elif fault.startswith("killed"):
