@@ -12,4 +12,4 @@
 
 **Cost:** A log with keys that is rotated to numbers now stops the follower too, at its second rotation.
 
-**What is left:** A row that is written while the copy's last block is, or within the same tick of the clock, is not newer than the copy. The manual says not to follow a log that is itself truncated.
+**What is left:** A row that is written between the copy's last read and its last write is not newer than the copy. Nor is one of the same tick of the clock, if the follower reads the copy before the truncation. The manual says not to follow a log that is itself truncated.

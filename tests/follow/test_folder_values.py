@@ -61,13 +61,15 @@ def test_a_late_file_stops_it_only_if_it_would_undo_a_newer_one(cluster: Cluster
         follower.until(lambda: stored(cluster, table)[:2] == OLD)
 
 
-@pytest.mark.parametrize("text", ["", text_of([]), text_of([(9, 1, 1)])])
-def test_the_copy_of_a_truncated_log_undoes_none_of_its_later_rows(cluster: Cluster, tmp_path: Path, text: str) -> None:
+@pytest.mark.parametrize(("text", "copied_s"), [("", 100), (text_of([]), 100), (text_of([(9, 1, 1)]), 100), ("", 200)])
+def test_the_copy_of_a_truncated_log_undoes_none_of_its_later_rows(
+    cluster: Cluster, tmp_path: Path, text: str, copied_s: int
+) -> None:
     """They were written between the copy and the truncation, so only the table has them."""
     table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD + NEW), 200)
     with following(cluster, table, tmp_path) as follower:
         await_a_look(cluster, table, follower)
-    copy = put(tmp_path / "log.csv.1", text_of(OLD), 100)
+    copy = put(tmp_path / "log.csv.1", text_of(OLD), copied_s)
     log.write_text(text)
     for _ in range(2):
         with following(cluster, table, tmp_path) as follower:

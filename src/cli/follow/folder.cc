@@ -278,7 +278,7 @@ class Folder {
     for (Watched* newer : oldest_first_) {
       if (newer->stamp.modified_ns <= late.stamp.modified_ns) continue;
       if (!newer->applied) newer->applied = TH_TRY(look_ahead(*newer));
-      if (newer->applied->are_gone) TH_TRY(check_gone_rows(late_file, newer->path, newer->applied->written_ns));
+      TH_TRY(check_gone_rows(late_file, newer->path, *newer->applied));
       const std::vector<RowClash> clashes = find_clashes(own, late_file.rows(), late_file.snapshot().modified_ns(),
                                                          *newer->applied, newer->applied_before);
       if (clashes.empty()) continue;
@@ -295,7 +295,7 @@ class Folder {
       if (stamp.modified_ns > late_file.snapshot().modified_ns()) newer.push_back(whole_path);
     }
     for (const SourceRecord& record : TH_TRY(follower_.table().find_sources(follower_.client(), newer)))
-      TH_TRY(check_gone_rows(late_file, record.name, record.origin->modified_ns));
+      TH_TRY(check_gone_rows(late_file, record.name, {.written_ns = record.origin->modified_ns, .gone = record.rows}));
     return {};
   }
 

@@ -56,7 +56,7 @@ struct Applied {
   std::uint64_t rows = 0;       // These are stored,
   std::uint64_t begun = 0;      // and some partitions may have taken any up to here.
   std::int64_t written_ns = 0;  // They had all been written by then. Zero if that is not known.
-  bool are_gone = false;        // The file has been truncated or replaced, so only the table has them.
+  std::uint64_t gone = 0;       // So many are only in the table, as the file has been truncated or replaced.
 };
 
 struct RowRange {

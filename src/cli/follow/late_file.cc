@@ -6,11 +6,13 @@ Result<Applied> find_applied(const load::NamedFile& named) {
   if (!named.earlier) return Applied();
   const std::uint64_t begun = TH_TRY(match_of(named.file, *named.earlier)).same_text_rows;
   return Applied{std::min(begun, named.earlier->position), begun, named.earlier->origin->modified_ns,
-                 begun == 0 && named.earlier->rows > 0};
+                 begun == 0 ? named.earlier->rows : 0};
 }
 
-Result<> check_gone_rows(const load::CheckedFile& late, std::string_view newer, std::int64_t written_ns) {
-  if (written_ns <= late.snapshot().modified_ns()) return {};
+Result<> check_gone_rows(const load::CheckedFile& late, std::string_view newer, const Applied& rows) {
+  // The times of files are coarse. Within one tick, a renamed log has all its rows, and an early copy has fewer.
+  if (rows.gone == 0 || std::pair(rows.written_ns, rows.gone) <= std::pair(late.snapshot().modified_ns(), late.rows()))
+    return {};
   return fail(Code::conflict, "ambiguous_source",
               "{}: it is older than rows that were loaded from {}, which no longer has them, and it may replace them. "
               "If its rows were loaded under another name, move it out of the folder, and write logs under names that "

@@ -8,8 +8,8 @@ namespace th::follow {
 // By the file's `earlier` record.
 Result<Applied> find_applied(const load::NamedFile& named);
 
-// For rows that were written at that time, and that the newer file has lost. Nothing shows which keys they had.
-Result<> check_gone_rows(const load::CheckedFile& late, std::string_view newer, std::int64_t written_ns);
+// Refuses the late file if rows that the newer one has lost were written after it. Nothing shows which keys they had.
+Result<> check_gone_rows(const load::CheckedFile& late, std::string_view newer, const Applied& rows);
 
 // Refuses the late rows if they share a key with the newer ones. Rows without a key in common give the same table in
 // any order.
