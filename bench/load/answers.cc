@@ -8,8 +8,9 @@ struct Ranked {
 };
 
 // With a `sign` of -1, the lowest come first.
-Json best(const Ledger& ledger, std::vector<Ranked> all, const char* id_name, const char* value_name, int sign = 1) {
-  const auto end = all.begin() + std::min<int64_t>(kTopK, std::ssize(all));
+Json best(const Ledger& ledger, std::vector<Ranked> all, const char* id_name, const char* value_name, int sign = 1,
+          int k = kTopK) {
+  const auto end = all.begin() + std::min<int64_t>(k, std::ssize(all));
   std::ranges::partial_sort(all, end, {}, [sign](const Ranked& r) { return std::pair(-sign * r.value, r.id); });
   Json list = Json::array();
   for (auto it = all.begin(); it != end; ++it)
@@ -49,8 +50,8 @@ Json Summary::json() const {
           {"by_kind", by_kind}};
 }
 
-TopSums::TopSums(const Ledger& ledger, Route route)
-    : ledger_(&ledger), route_(route), sums_(size_bytes(ledger, route) / sizeof(int64_t), kAbsent) {}
+TopSums::TopSums(const Ledger& ledger, const Call& call)
+    : ledger_(&ledger), call_(call), sums_(size_bytes(ledger, call.route) / sizeof(int64_t), kAbsent) {}
 
 size_t TopSums::size_bytes(const Ledger& ledger, Route route) {
   if (route == Route::kTopAccounts) return sizeof(int64_t) * ledger.held_accounts();
@@ -58,18 +59,19 @@ size_t TopSums::size_bytes(const Ledger& ledger, Route route) {
 }
 
 Json TopSums::ranking(uint32_t group, uint32_t groups) const {
-  const bool accounts = route_ == Route::kTopAccounts;
+  const bool accounts = call_.route == Route::kTopAccounts;
   std::vector<Ranked> all;
   for (uint32_t key = 0; key < sums_.size() / groups; ++key) {
     const int64_t sum = sums_[(key * groups) + group];
     if (sum != kAbsent) all.push_back({accounts ? ledger_->account_id(key) : ledger_->stored_merchant(key), sum});
   }
+  const bool lowest_first = call_.route == Route::kBottomMerchants || call_.ranking == Ranking::kLowestSum;
   return best(*ledger_, std::move(all), accounts ? "account_id" : "merchant_id",
-              route_ == Route::kMovers ? "change" : "sum", route_ == Route::kBottomMerchants ? -1 : 1);
+              call_.route == Route::kMovers ? "change" : call_.ranked_value(), lowest_first ? -1 : 1, call_.k);
 }
 
 Json TopSums::json() const {
-  if (route_ != Route::kTopMerchantsByCountry) return {{"top", ranking(0, 1)}};
+  if (call_.route != Route::kTopMerchantsByCountry) return {{"top", ranking(0, 1)}};
   Json countries = Json::object();
   for (uint32_t country = 0; country < kCountries; ++country) {
     if (Json list = ranking(country, kCountries); !list.empty())

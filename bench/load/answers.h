@@ -30,7 +30,7 @@ class Summary {
 // A ranking of accounts or merchants by their sums, or one of merchants for each country.
 class TopSums {
  public:
-  TopSums(const Ledger& ledger, Route route);
+  TopSums(const Ledger& ledger, const Call& call);
   static size_t size_bytes(const Ledger& ledger, Route route);
 
   void add(uint32_t key, int32_t amount) { sums_[key] = (sums_[key] == kAbsent ? 0 : sums_[key]) + amount; }
@@ -42,7 +42,7 @@ class TopSums {
   Json ranking(uint32_t group, uint32_t groups) const;
 
   const Ledger* ledger_;
-  Route route_;
+  Call call_;
   std::vector<int64_t> sums_;
 };
 

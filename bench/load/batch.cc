@@ -44,11 +44,11 @@ Batch::Batch(const Ledger& ledger, int64_t oldest, int64_t newest, std::span<con
     : ledger_(&ledger),
       oldest_(oldest),
       threads_(threads),
-      replacements_(ledger.replacements(0, newest)),
+      corrections_(ledger.corrections(0, newest)),
       spans_(kSpansAChunk * kRows / kChunkRows),
       accounts_(&Row::account, ledger.held_accounts(), accounts, kRows / kChunkRows),
       merchants_(&Row::merchant_id, ledger.shape().merchants + 1, merchants, kRows / kChunkRows) {
-  std::ranges::sort(replacements_, {}, [](const Replacement& r) { return std::pair(r.target, r.with); });
+  std::ranges::stable_sort(corrections_, {}, &Correction::target);
 }
 
 void Batch::fill(int64_t first, int64_t end, bool by_time) {
@@ -60,32 +60,43 @@ void Batch::fill(int64_t first, int64_t end, bool by_time) {
   merchants_.gather(threads_);
 }
 
+template <typename Keep>
+void Batch::follow(int64_t number, std::span<const Correction> corrections, const Keep& keep) const {
+  Version version{ledger_->row(number), number};
+  bool is_stored = true;
+  bool has_twin = false;
+  for (const Correction& correction : corrections) {
+    if (correction.action == Action::kInsert) {
+      if (!std::exchange(has_twin, true)) keep({ledger_->twin(number), correction.with});
+      continue;
+    }
+    if (is_stored && correction.with >= oldest_) keep({version, version.born, correction.with});
+    is_stored = correction.action == Action::kReplace;
+    version.amount = correction.amount;
+    version.born = correction.with;
+  }
+  if (is_stored) keep(version);
+}
+
 void Batch::fill_chunk(size_t chunk, int64_t first, int64_t end, bool by_time) {
   Span& on_time = spans_[kSpansAChunk * chunk];
   Span& late = spans_[(kSpansAChunk * chunk) + 1];
   Span& changing = spans_[(kSpansAChunk * chunk) + 2];
   for (Span* span : {&on_time, &late, &changing}) span->clear();
-  auto next = std::ranges::lower_bound(replacements_, first, {}, &Replacement::target);
+  auto next = std::ranges::lower_bound(corrections_, first, {}, &Correction::target);
   for (int64_t number = first; number < end; ++number) {
-    while (next != replacements_.end() && next->target < number) ++next;
-    if (!by_time && !accounts_.wants(ledger_->account_of(number)) && !merchants_.wants(ledger_->merchant_of(number)))
+    const auto own = next;
+    while (next != corrections_.end() && next->target == number) ++next;
+    if (!by_time && own == next && !accounts_.wants(ledger_->account_of(number)) &&
+        !merchants_.wants(ledger_->merchant_of(number)))
       continue;
     Span* span = ledger_->is_late(number) ? &late : &on_time;
-    const auto keep = [&](const Version& version) {
+    if (own != next && std::prev(next)->with >= oldest_) span = &changing;
+    follow(number, {own, next}, [&](const Version& version) {
       if (by_time) span->add(version);
       accounts_.offer(chunk, version);
       merchants_.offer(chunk, version);
-    };
-    Version version{ledger_->row(number), number};
-    for (; next != replacements_.end() && next->target == number; ++next) {
-      if (next->with >= oldest_) {
-        span = &changing;
-        keep({version, version.born, next->with});
-      }
-      version.amount = next->amount;
-      version.born = next->with;
-    }
-    keep(version);
+    });
   }
 }
 

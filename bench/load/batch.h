@@ -7,7 +7,7 @@ namespace tallybench {
 
 constexpr int64_t kNever = INT64_MAX;
 
-// A row with one of its amounts. It came with row `born`, and was replaced with row `died`.
+// A row with one of its amounts. It came with row `born`, and was replaced or deleted with row `died`.
 struct Version : Row {
   int64_t born;
   int64_t died = kNever;
@@ -67,7 +67,7 @@ class Batch {
 
   // Takes rows [first, end), which are at most kRows. Without `by_time`, the spans stay empty.
   void fill(int64_t first, int64_t end, bool by_time);
-  // Neighbouring rows. Those that are late or replaced have spans of their own, so that the others are often wholly
+  // Neighbouring rows. Those that are late or corrected have spans of their own, so that the others are often wholly
   // inside a window or outside it.
   const std::vector<Span>& spans() const { return spans_; }
   const std::vector<Version>& of_account(uint32_t account) const { return accounts_.of(account); }
@@ -78,11 +78,14 @@ class Batch {
   static constexpr size_t kSpansAChunk = 3;
 
   void fill_chunk(size_t chunk, int64_t first, int64_t end, bool by_time);
+  // Calls keep(version) for each version that the corrections of row `number` leave, or that died from `oldest_` on.
+  template <typename Keep>
+  void follow(int64_t number, std::span<const Correction> corrections, const Keep& keep) const;
 
   const Ledger* ledger_;
   int64_t oldest_;
   size_t threads_;
-  std::vector<Replacement> replacements_;  // by target, and then in order
+  std::vector<Correction> corrections_;  // by target, and then in order
   std::vector<Span> spans_;
   KeyedVersions accounts_, merchants_;
 };

@@ -93,11 +93,12 @@ std::string summary_fault(const Json& got, CountBounds bounds) {
 }
 
 // Entries are in order if these are.
-std::pair<long double, Json> place_of(const Json& entry, Route route) {
+std::pair<long double, Json> place_of(const Json& entry, const Call& call) {
   const auto number = [&](const char* name) { return static_cast<long double>(entry.at(name).get<int64_t>()); };
-  switch (route) {
+  const int sign = call.ranking == Ranking::kLowestSum ? 1 : -1;
+  switch (call.route) {
     case Route::kTopAccounts:
-      return {-number("sum"), entry.at("account_id")};
+      return {sign * number(call.ranked_value()), entry.at("account_id")};
     case Route::kVelocity:
       return {-number("peak"), entry.at("account_id")};
     case Route::kChargebackRates:
@@ -109,17 +110,18 @@ std::pair<long double, Json> place_of(const Json& entry, Route route) {
     case Route::kWidestMerchants:
       return {-number("accounts"), entry.at("merchant_id")};
     default:
-      return {-number("sum"), entry.at("merchant_id")};
+      return {sign * number(call.ranked_value()), entry.at("merchant_id")};
   }
 }
 
-std::string top_fault(const Json& got, Route route, CountBounds bounds) {
+std::string top_fault(const Json& got, const Call& call, CountBounds bounds) {
+  const Route route = call.route;
   bool sound = true;
   int64_t entries = 0;
   for (const Json& list : route == Route::kTopMerchantsByCountry ? got : Json::array({got.at("top")})) {
     std::vector<std::pair<long double, Json>> order;
-    for (const Json& entry : list) order.push_back(place_of(entry, route));
-    sound = sound && std::ssize(order) <= kTopK && std::ranges::is_sorted(order);
+    for (const Json& entry : list) order.push_back(place_of(entry, call));
+    sound = sound && std::ssize(order) <= call.k && std::ranges::is_sorted(order);
     entries += std::ssize(order);
   }
   const bool may_be_empty = bounds.low == 0 || route == Route::kChargebackRates;
@@ -135,7 +137,7 @@ std::string find_fault(const Item& item) {
     const Json got = Json::parse(record.text);
     // As text, because JSON's own comparison lets a rounded float equal an integer.
     if (item.exact) return got.dump() == item.expected ? "" : item.expected;
-    return call.is_summary() ? summary_fault(got, item.bounds) : top_fault(got, call.route, item.bounds);
+    return call.is_summary() ? summary_fault(got, item.bounds) : top_fault(got, call, item.bounds);
   } catch (const Json::exception& error) {
     return fmt::format("the route's JSON ({})", error.what());
   }

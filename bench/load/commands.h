@@ -26,6 +26,8 @@ struct Setup {
   void save() const;
   // Writes the rows in doubt again, so that the cluster's content is known.
   void settle();
+  // Notes at which rows the run's takeover and backfill come, if it has them.
+  void plan_events(const RunOptions& options);
   // Notes the rows that may be written in the next `length_s`. If the driver is killed, the next command finds them in
   // doubt.
   Writer::Options reserve_writes(const RunOptions& options, double length_s);
@@ -47,7 +49,8 @@ struct RunOptions {
   // Unless they are set, a part of a ledger gets its part of 20,000 rows a second in bodies of 100.
   std::optional<double> write_rate;
   std::optional<int64_t> write_body_rows;
-  bool replaces = true;  // in the history mix
+  bool replaces = true;                 // in the history mix
+  std::optional<double> backfill_rate;  // rows a second; unless it is set, the reports have 3,000 for each host
   bool checked = true;
   bool ends_on_signal = false;
   std::filesystem::path answers_file;  // If it is set, the answers go there in place of being checked.
@@ -56,6 +59,9 @@ struct RunOptions {
   bool is_history() const { return kHistoryClasses.contains(types.front()); }
   double rows_a_second(const LedgerShape& shape) const {
     return write_rate.value_or(20'000 / static_cast<double>(shape.slice));
+  }
+  double backfilled_a_second(const LedgerShape& shape) const {
+    return backfill_rate.value_or(traffic.reports ? 3000 * 300 / static_cast<double>(shape.slice) : 0);
   }
   int64_t rows_a_body(const LedgerShape& shape) const {
     return write_body_rows.value_or(std::max<int64_t>(1, 100 / shape.slice));

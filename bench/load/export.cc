@@ -48,6 +48,8 @@ Json describe(const Call& call) {
               {"route", call.route_name()},
               {"from_us", call.from_us},
               {"to_us", call.to_us}};
+  if (call.k != kTopK) out["k"] = call.k;
+  if (call.ranking != Ranking::kHighestSum) out["ranking"] = call.ranking == Ranking::kLowestSum ? "lowest" : "count";
   if (call.listed) out["list"] = call.list;
   if (call.merchant_id != 0) out["merchant"] = call.merchant_id;
   if (call.filter.min_amount) out["min_amount"] = *call.filter.min_amount;

@@ -38,9 +38,10 @@ std::string query_body(const Ledger& ledger, const Call& call, std::string_view 
         R"(from activity where {} group by kind"}})",
         where);
   }
-  return fmt::format(
-      R"({{"sql":"select {}, sum(amount) as sum from activity where {} group by 1 order by 2 desc, 1 limit {}"}})",
-      call.route == Route::kTopAccounts ? "account_id" : "merchant_id", where, kTopK);
+  return fmt::format(R"({{"sql":"select {}, {} as {} from activity where {} group by 1 order by 2 {}, 1 limit {}"}})",
+                     call.route == Route::kTopAccounts ? "account_id" : "merchant_id",
+                     call.ranking == Ranking::kHighestCount ? "count(*)" : "sum(amount)", call.ranked_value(), where,
+                     call.ranking == Ranking::kLowestSum ? "asc" : "desc", call.k);
 }
 
 std::string as_services_answer(const Call& call, const std::string& body) {

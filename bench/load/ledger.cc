@@ -3,13 +3,17 @@
 #include <fmt/compile.h>
 
 #include <charconv>
+#include <map>
 #include <numeric>
+#include <unordered_map>
 
 namespace tallybench {
 namespace {
 
 constexpr std::string_view kHeader = "txn_id,account_id,ts,merchant_id,amount,kind,country,risk_score\n";
 constexpr int64_t kOldestReplacedUs = 120 * kDayUs;
+constexpr int64_t kOldestBackfilledUs = 61 * kDayUs;
+constexpr double kUsualCountryShare = 0.8;
 constexpr uint32_t kMaxAmount = 100'000'000;
 constexpr uint8_t kRefund = 1;
 constexpr uint32_t kRiskyOneIn = 50;
@@ -95,7 +99,24 @@ int64_t scatter(uint64_t number) {
   return static_cast<int64_t>(id ^ (id >> 31));
 }
 
+int64_t round_up(int64_t number, int64_t step) { return (number + step - 1) / step * step; }
+
 }  // namespace
+
+std::vector<std::vector<Correction>> independent_groups(std::span<const Correction> corrections) {
+  std::unordered_map<int64_t, Action> last;
+  for (const Correction& each : corrections) {
+    if (each.action != Action::kInsert) last[each.target] = each.action;
+  }
+  std::map<Action, std::vector<Correction>> by_action;
+  for (const Correction& each : corrections) {
+    if (each.action == Action::kInsert || each.action == last[each.target]) by_action[each.action].push_back(each);
+  }
+  std::vector<std::vector<Correction>> groups;
+  groups.reserve(by_action.size());
+  for (auto& [action, group] : by_action) groups.push_back(std::move(group));
+  return groups;
+}
 
 Ledger::Ledger(const LedgerShape& shape)
     : shape_(shape),
@@ -112,29 +133,52 @@ Ledger::Ledger(const LedgerShape& shape)
     merchant_ids_[i] = i + 1;
     std::swap(merchant_ids_[i], merchant_ids_[random.between(0, i + 1)]);
   }
+  const double rows_a_day = 24.0 * kRowsAnHour / static_cast<double>(shape.slice);
+  if (shape.drift) ranks_.emplace(merchant_ids_, rows_a_day, shape.takeovers, mix(key_));
 }
 
-int64_t Ledger::clock(int64_t number) const { return shape_.origin_us + (number * kStepUs * shape_.slice / kStepRows); }
+int64_t Ledger::clock(int64_t number) const {
+  const int64_t elapsed_us = number * kStepUs * shape_.slice / kStepRows;
+  return shape_.drift ? from_steady_us(to_steady_us(shape_.origin_us) + elapsed_us) : shape_.origin_us + elapsed_us;
+}
 
 int64_t Ledger::first_row_at(int64_t time_us) const {
-  return std::max<int64_t>(0, (time_us - shape_.origin_us) * kStepRows / (kStepUs * shape_.slice));
+  if (time_us <= shape_.origin_us) return 0;
+  const int64_t elapsed_us =
+      shape_.drift ? to_steady_us(time_us) - to_steady_us(shape_.origin_us) : time_us - shape_.origin_us;
+  return elapsed_us * kStepRows / (kStepUs * shape_.slice);
 }
 
-Row Ledger::row(int64_t number) const {
-  const uint32_t merchant_id = merchant_of(number);
+Row Ledger::row(int64_t number) const { return draw_row(number, number); }
+
+Row Ledger::twin(int64_t number) const {
+  Row twin = draw_row(number, ~number);
+  if (twin.account == account_of(number)) twin.account = (twin.account + 1) % held_accounts();
+  return twin;
+}
+
+Row Ledger::draw_row(int64_t number, int64_t source) const {
+  const uint32_t merchant_id = draw_merchant(bits(source, Field::kMerchant), number);
   const Distribution& kinds = shape_.risky_merchants && merchant_id % kRiskyOneIn == 0 ? risky_kinds_ : kinds_;
-  const auto kind = static_cast<uint8_t>(kinds.draw(bits(number, Field::kKind)));
-  const auto amount = static_cast<int32_t>(amounts_.draw(bits(number, Field::kAmount)) + 1);
+  const auto kind = static_cast<uint8_t>(kinds.draw(bits(source, Field::kKind)));
+  const auto amount = static_cast<int32_t>(amounts_.draw(bits(source, Field::kAmount)) + 1);
   const uint64_t time = bits(number, Field::kTime);
-  const int64_t offset_us = is_late(number) ? -static_cast<int64_t>(scale(time, kMaxLatenessUs))
-                                            : static_cast<int64_t>(scale(time, kStepUs * shape_.slice / kStepRows));
-  return {.ts = clock(number) + offset_us,
-          .account = account_of(number),
+  const int64_t arrival_us = clock(number);
+  const int64_t step_us = shape_.drift ? clock(number + 1) - arrival_us : kStepUs * shape_.slice / kStepRows;
+  const int64_t offset_us =
+      is_late(number) ? -static_cast<int64_t>(scale(time, kMaxLatenessUs)) : static_cast<int64_t>(scale(time, step_us));
+  return {.ts = arrival_us + offset_us,
+          .account = account_of(source),
           .merchant_id = merchant_id,
           .amount = kind == kRefund ? -amount : amount,
-          .risk_score = static_cast<uint16_t>(scale(bits(number, Field::kRisk), kRiskScores)),
+          .risk_score = static_cast<uint16_t>(scale(bits(source, Field::kRisk), kRiskScores)),
           .kind = kind,
-          .country = static_cast<uint8_t>(countries_.draw(bits(number, Field::kCountry)))};
+          .country = static_cast<uint8_t>(draw_country(bits(source, Field::kCountry), merchant_id))};
+}
+
+uint32_t Ledger::draw_country(uint64_t random_bits, uint32_t merchant_id) const {
+  const bool is_usual = shape_.drift && unit(mix(~random_bits)) < kUsualCountryShare;
+  return countries_.draw(is_usual ? Random(~key_, merchant_id).next() : random_bits);
 }
 
 int64_t Ledger::txn_id(int64_t number) const { return shape_.random_ids ? scatter(~key_ + number) : number; }
@@ -159,20 +203,37 @@ std::optional<uint32_t> Ledger::held_account(uint32_t rank) const {
   return rank / shape_.rank_stride;
 }
 
-std::vector<Replacement> Ledger::replacements(int64_t first, int64_t end) const {
-  std::vector<Replacement> found;
+Correction Ledger::draw_replacement(Random& random, int64_t target, int64_t with) const {
+  const int32_t amount = draw_amount(random);
+  return {.target = target, .with = with, .amount = row(target).kind == kRefund ? -amount : amount};
+}
+
+void Ledger::add_backfill(std::vector<Correction>& found, const Backfill& backfill, int64_t first, int64_t end) const {
+  const int64_t oldest = first_row_at(clock(backfill.stored) - kOldestBackfilledUs);
+  for (int64_t with = round_up(std::max(first, backfill.first), backfill.every); with < std::min(end, backfill.end);
+       with += backfill.every) {
+    Random random(key_, ~with);
+    for (int64_t i = 0; i < backfill.corrections; ++i) {
+      found.push_back(draw_replacement(random, random.between(oldest, backfill.stored), with));
+      found.back().action = static_cast<Action>(random.between(0, 3));
+    }
+  }
+}
+
+std::vector<Correction> Ledger::corrections(int64_t first, int64_t end) const {
+  std::vector<Correction> found;
   for (const auto& [stretch_first, stretch_end] : shape_.replacing) {
     const int64_t begin = std::max({first, stretch_first, int64_t{1}});
-    for (int64_t with = (begin + kRowsAReplacement - 1) / kRowsAReplacement * kRowsAReplacement;
-         with < std::min(end, stretch_end); with += kRowsAReplacement) {
+    for (int64_t with = round_up(begin, kRowsAReplacement); with < std::min(end, stretch_end);
+         with += kRowsAReplacement) {
       Random random(key_, with);
       const int64_t oldest_us = std::clamp(clock(with) - clock(0), kMinuteUs, kOldestReplacedUs);
       const int64_t age_us = std::llround(random.log_uniform(kMinuteUs, static_cast<double>(oldest_us)));
-      const int64_t target = std::min(first_row_at(clock(with) - age_us), with - 1);
-      const int32_t amount = draw_amount(random);
-      found.push_back({.target = target, .with = with, .amount = row(target).kind == kRefund ? -amount : amount});
+      found.push_back(draw_replacement(random, std::min(first_row_at(clock(with) - age_us), with - 1), with));
     }
   }
+  for (const Backfill& backfill : shape_.backfills) add_backfill(found, backfill, first, end);
+  std::ranges::stable_sort(found, {}, &Correction::with);
   return found;
 }
 
@@ -190,13 +251,13 @@ std::string Ledger::csv(int64_t first, int64_t end) const {
   return out;
 }
 
-std::string Ledger::csv(std::span<const Replacement> replacements) const {
+std::string Ledger::csv(std::span<const Correction> corrections) const {
   std::string out(kHeader);
   TimeWriter times;
-  for (const Replacement& replacement : replacements) {
-    Row changed = row(replacement.target);
-    changed.amount = replacement.amount;
-    append_row(out, *this, times, replacement.target, changed);
+  for (const Correction& correction : corrections) {
+    Row written = correction.action == Action::kInsert ? twin(correction.target) : row(correction.target);
+    if (correction.action == Action::kReplace) written.amount = correction.amount;
+    append_row(out, *this, times, correction.target, written);
   }
   return out;
 }

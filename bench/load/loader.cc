@@ -83,13 +83,15 @@ std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t firs
               .body = ledger.csv(first, end)});
 }
 
-std::shared_ptr<const Request> replace_request(const Ledger& ledger, std::span<const Replacement> replacements) {
+std::shared_ptr<const Request> correction_request(const Ledger& ledger, std::span<const Correction> group) {
+  const std::array<std::string, 3> paths = {fmt::format("{}?on_conflict=replace", kRowsPath),
+                                            "/v1/tables/activity/deletions", std::string(kRowsPath)};
   static const uint64_t process = fresh_seed();
   static std::atomic<uint64_t> keys = 0;
-  return std::make_shared<Request>(Request{.path = fmt::format("{}?on_conflict=replace", kRowsPath),
+  return std::make_shared<Request>(Request{.path = paths.at(std::to_underlying(group.front().action)),
                                            .content_type = "text/csv",
                                            .headers = fmt::format("Idempotency-Key: {:x}-{}\r\n", process, ++keys),
-                                           .body = ledger.csv(replacements)});
+                                           .body = ledger.csv(group)});
 }
 
 int64_t confirm_insert(const Response& response, int64_t rows) {
@@ -100,14 +102,25 @@ void confirm_replace(const Response& response, int64_t rows) {
   confirm_counts(response, rows, {"replaced", "duplicates"});
 }
 
-void load_replacements(const Target& target, const Ledger& ledger, int64_t first, int64_t end) {
-  constexpr int64_t kStepRows = 1000 * kRowsAReplacement;
+void confirm_corrections(const Response& response, const Ledger& ledger, std::span<const Correction> group) {
+  if (group.front().action == Action::kDelete) {
+    confirm_counts(response, 0, {});  // Its count leaves out the rows that were deleted before.
+  } else if (ledger.shape().backfills.empty()) {
+    confirm_replace(response, std::ssize(group));
+  } else {
+    confirm_counts(response, std::ssize(group), {"replaced", "duplicates", "inserted"});
+  }
+}
+
+void load_corrections(const Target& target, const Ledger& ledger, int64_t first, int64_t end) {
+  constexpr int64_t kStepRows = 2000;  // which bring 90,000 corrections in a backfill
   Client client(target);
   std::atomic<int64_t> retries = 0;
   for (int64_t begin = first; begin < end; begin += kStepRows) {
-    const std::vector<Replacement> body = ledger.replacements(begin, std::min(end, begin + kStepRows));
-    if (body.empty()) continue;
-    confirm_replace(fetch_patiently(client, replace_request(ledger, body), kPatienceUs, retries), std::ssize(body));
+    for (const auto& group : independent_groups(ledger.corrections(begin, std::min(end, begin + kStepRows)))) {
+      const Response response = fetch_patiently(client, correction_request(ledger, group), kPatienceUs, retries);
+      confirm_corrections(response, ledger, group);
+    }
   }
 }
 

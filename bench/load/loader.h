@@ -27,12 +27,14 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
 
 std::shared_ptr<const Request> insert_request(const Ledger& ledger, int64_t first, int64_t end,
                                               bool keep_stored = false);
-// Under a key of its own, so that a late copy cannot undo a later replacement.
-std::shared_ptr<const Request> replace_request(const Ledger& ledger, std::span<const Replacement> replacements);
-// Writes the replacements that come with rows [first, end), one body after another.
-void load_replacements(const Target& target, const Ledger& ledger, int64_t first, int64_t end);
+// For corrections of one action. It has a key of its own, so that a late copy cannot undo a later correction.
+std::shared_ptr<const Request> correction_request(const Ledger& ledger, std::span<const Correction> group);
+// Writes the corrections that come with rows [first, end), one body after another.
+void load_corrections(const Target& target, const Ledger& ledger, int64_t first, int64_t end);
 // Throws unless the response is a success that found every row in the table.
 void confirm_replace(const Response& response, int64_t rows);
+// Throws unless the response is a success that accounts for every row. Only a backfill can make one miss the table.
+void confirm_corrections(const Response& response, const Ledger& ledger, std::span<const Correction> group);
 // Returns the duplicates that a response reports. Throws unless it is a success that accounts for every row.
 int64_t confirm_insert(const Response& response, int64_t rows);
 

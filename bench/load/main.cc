@@ -80,6 +80,13 @@ void add_ledger_options(CLI::App& app, State& state) {
   app.add_flag("--random-ids", shape.random_ids, "Scatter the transaction ids");
   app.add_flag("--string-ids", shape.string_ids, "Accounts and merchants are strings of 20 bytes");
   app.add_flag("--risky-merchants", shape.risky_merchants, "One merchant in fifty has ten times the chargebacks");
+  const auto set_drift = [&state] {
+    const int64_t end_us = Ledger(state.ledger).clock(state.rows);
+    state.ledger.drift = true;
+    state.rows = Ledger(state.ledger).first_row_at(end_us) + 1;
+  };
+  app.add_flag_callback("--drift", set_drift,
+                        "Heavy merchants change, and volume follows the clock; the ledger keeps its length in time");
   app.add_option("--late-share", shape.late_share, "Rows up to an hour late")->check(CLI::Range(0.0, 1.0));
 }
 
@@ -98,16 +105,19 @@ void add_mix_option(CLI::App& app, Arguments& args) {
   app.add_flag("--sql", traffic.sql, "Ask for summaries and tops in SQL");
   auto* zone = app.add_option("--zone-minutes", traffic.zone_minutes, "By which calendar windows are ahead of UTC")
                    ->check(CLI::Range(-1440, 1440));
-  app.add_flag("--moving-zones", traffic.moving_zones, "Calendar windows go to another zone every minute")
-      ->excludes(zone);
+  auto* moving =
+      app.add_flag("--moving-zones", traffic.moving_zones, "Calendar windows go to another zone every minute")
+          ->excludes(zone);
   app.add_flag("--fresh", args.fresh, "Every call without a list is of class I");
   app.add_flag("--edits", traffic.edits, "Every 3 s a filter of the menu gets a new value")->excludes(menu);
+  app.add_flag("--reports", traffic.reports, "SQL, mostly for calendar windows in a dozen zones, and a backfill")
+      ->excludes(zone, moving);
 }
 
 void choose_classes(Arguments& args) {
   args.run.types = args.mix == "recent" ? kRecentMix : kHistoryMix;
   if (args.fresh) args.run.types = kFreshMix;
-  if (args.mix == "recent" && (args.fresh || args.run.traffic.edits))
+  if (args.mix == "recent" && (args.fresh || args.run.traffic.edits || args.run.traffic.reports))
     throw std::runtime_error("this is a variant of the history mix: add --mix history");
   if (args.mix == "desk" && args.only_class == "mix") args.run.rankings_rate = args.rankings_rate;
   if (args.only_class != "mix") args.run.types = args.only_class;
@@ -128,6 +138,9 @@ void add_driver_options(CLI::App& app, Arguments& args) {
       ->check(CLI::Range(0.0, 1e7));
   app.add_option("--write-rows", run.write_body_rows, "Rows a body [100, or a slice's part]")
       ->check(CLI::Range(1, 500'000));
+  app.add_option("--backfill-rate", run.backfill_rate,
+                 "Old rows corrected a second, for 20 s [3,000 a host in reports]")
+      ->check(CLI::Range(0.0, 1e6));
   app.add_option("--deadline-ms", run.policy.deadline_ms)->check(CLI::Range(1, 600'000));
   app.add_option("--hedge-ms", run.policy.hedge_ms, "Repeat a call on another node after this silence; 0 is never")
       ->check(CLI::Range(0, 600'000));
@@ -163,6 +176,8 @@ void open_loaded_cluster(Arguments& args) {
   args.setup.state = read_json(args.setup.state_file);
   choose_classes(args);
   if (!args.run.policy.foreign_writes) return;
+  if (args.setup.state.ledger.drift || args.run.backfilled_a_second(args.setup.state.ledger) > 0)
+    throw std::runtime_error("only the writer knows when a takeover or a backfill comes: use one driver");
   if (args.run.is_history()) args.run.policy.foreign_rows_s = args.run.rows_a_second(args.setup.state.ledger);
   args.run.write_rate = 0;
   args.setup.state.rows_sent = args.setup.state.rows;
@@ -184,6 +199,8 @@ Json load(Arguments& args) {
     const State earlier = read_json(setup.state_file);
     setup.state.rows_sent = std::max(setup.state.rows, earlier.rows_sent);
     setup.state.ledger.replacing = earlier.ledger.replacing;
+    setup.state.ledger.takeovers = earlier.ledger.takeovers;
+    setup.state.ledger.backfills = earlier.ledger.backfills;
   }
   setup.save();
   fmt::print("loaded {} rows in {:.1f} s: {} rows/s, {} duplicates, {} retries\n", result["rows"].dump(),

@@ -15,6 +15,9 @@ constexpr int64_t kWriteTimeoutUs = 5 * kSecondUs;
 constexpr int64_t kSampleEveryUs = 250 * kMillisecondUs;
 constexpr double kPooledS = 0.25;  // connections are opened beforehand for this much of the calls
 constexpr double kMaxPooled = 4000;
+constexpr double kEventAtS = 10;  // of the timed part, or after a third of a short one
+constexpr double kBackfillS = 20;
+constexpr double kBackfillEveryS = 0.1;
 constexpr size_t kGreedyCalls = 8;  // in flight
 constexpr int kMaxTopUpFailures = 20;
 constexpr int kMaxTopUpSkips = 10'000;          // every list may be empty
@@ -109,15 +112,34 @@ void Setup::settle() {
   const Ledger ledger(state.ledger);
   load_rows(target, ledger, state.rows, state.rows_sent,
             {.body_rows = 20'000, .parallel = 4, .keep_stored = !state.ledger.replacing.empty()});
-  load_replacements(target, ledger, state.rows, state.rows_sent);
+  load_corrections(target, ledger, state.rows, state.rows_sent);
   state.rows = state.rows_sent;
   save();
+}
+
+void Setup::plan_events(const RunOptions& options) {
+  LedgerShape& shape = state.ledger;
+  const double rows_s = options.rows_a_second(shape);
+  if (rows_s == 0) return;
+  const double event_s = options.warmup_s + std::min(kEventAtS, seconds(length_us(options.schedule)) / 3);
+  const int64_t first = state.rows + std::llround(rows_s * event_s);
+  if (shape.drift) shape.takeovers.push_back(first);
+  const double backfilled_s = options.backfilled_a_second(shape);
+  if (backfilled_s == 0) return;
+  if (state.rows == 0 || Ledger(shape).held_accounts() < 2) throw std::runtime_error("too small a ledger to backfill");
+  const int64_t every = std::max<int64_t>(1, std::llround(rows_s * kBackfillEveryS));
+  shape.backfills.push_back({.stored = state.rows,
+                             .first = first,
+                             .end = first + std::llround(rows_s * kBackfillS),
+                             .every = every,
+                             .corrections = std::llround(backfilled_s * static_cast<double>(every) / rows_s)});
 }
 
 Writer::Options Setup::reserve_writes(const RunOptions& options, double length_s) {
   const int64_t body_rows = options.rows_a_body(state.ledger);
   const double bodies = options.rows_a_second(state.ledger) * length_s / static_cast<double>(body_rows);
   state.rows_sent += std::llround(bodies + (6 * std::sqrt(bodies))) * body_rows;
+  for (Backfill& backfill : state.ledger.backfills) backfill.end = std::min(backfill.end, state.rows_sent);
   if (options.is_history() && options.replaces) {
     state.ledger.replacing.emplace_back(state.rows, options.policy.foreign_writes ? INT64_MAX : state.rows_sent);
   }
@@ -131,11 +153,14 @@ void Setup::record_writes(const Progress& progress) {
   state.rows = progress.acknowledged;
   state.rows_sent = progress.sent;
   for (auto& [first, end] : state.ledger.replacing) end = std::min(end, state.rows_sent);
+  for (Backfill& backfill : state.ledger.backfills) backfill.end = std::min(backfill.end, state.rows_sent);
+  std::erase_if(state.ledger.takeovers, [&](int64_t row) { return row >= state.rows_sent; });
   save();
 }
 
 Json measure(Setup& setup, const RunOptions& options) {
   setup.settle();
+  setup.plan_events(options);
   const Writer::Options reserved =
       setup.reserve_writes(options, seconds(length_us(options.schedule)) + options.warmup_s);
   const Ledger ledger(setup.state.ledger);

@@ -244,7 +244,11 @@ class Draft {
     if (route == Route::kVelocity) return view.read([&](const Row& row) { velocity_.add(row); });
     if (route == Route::kChargebackRates) return view.read([&](const Row& row) { rates_.add(row); });
     if (route == Route::kWidestMerchants) return view.read([&](const Row& row) { widest_.add(row); });
-    TopSums& sums = sums_ ? *sums_ : sums_.emplace(view.traffic.ledger(), route);
+    TopSums& sums = sums_ ? *sums_ : sums_.emplace(view.traffic.ledger(), view.question.call);
+    if (view.question.call.ranking == Ranking::kHighestCount) {
+      return view.read(
+          [&](const Row& row) { sums.add(route == Route::kTopAccounts ? row.account : row.merchant_id, 1); });
+    }
     if (route == Route::kTopAccounts) return view.read([&](const Row& row) { sums.add(row.account, row.amount); });
     if (route == Route::kTopMerchantsByCountry) {
       return view.read([&](const Row& row) { sums.add(TopSums::key_in_country(row), row.amount); });

@@ -5,7 +5,7 @@
 namespace tallybench {
 
 // A call and the writes around it. Rows below `sure_rows` were acknowledged before it was first sent, so it must see
-// them. Rows from `possible_rows` on were sent after its answer came, so it cannot. The same holds for the replacements
+// them. Rows from `possible_rows` on were sent after its answer came, so it cannot. The same holds for the corrections
 // that come with those rows.
 struct Question {
   Call call;

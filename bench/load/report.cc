@@ -6,6 +6,7 @@ namespace tallybench {
 namespace {
 
 constexpr int64_t kTenthUs = kSecondUs / 10;
+constexpr std::array kActionNames = {"replaces", "deletes", "backdated"};
 
 class Tally {
  public:
@@ -105,11 +106,14 @@ void add_writes(Json& report, const WriteLog& log, int64_t body_rows, int64_t le
                       {"latency", percentiles(all_us)},
                       {"refusals", log.refusals},
                       {"abandoned", log.abandoned}};
-  if (log.replace_acks.empty()) return;
-  std::vector<int64_t> replaces_us;
-  for (const WriteLog::Ack& ack : log.replace_acks) replaces_us.push_back(ack.latency_us);
-  report["replaces"] = {{"rows_s", static_cast<double>(log.replaced_rows) / seconds(length_us)},
-                        {"latency", percentiles(replaces_us)}};
+  for (const auto& [action, acks] : log.correction_acks) {
+    std::vector<int64_t> latencies_us;
+    for (const WriteLog::Ack& ack : acks) latencies_us.push_back(ack.latency_us);
+    const int64_t rows = log.corrected_rows.at(action);
+    report[kActionNames.at(std::to_underlying(action))] = {{"rows", rows},
+                                                           {"rows_s", static_cast<double>(rows) / seconds(length_us)},
+                                                           {"latency", percentiles(latencies_us)}};
+  }
 }
 
 void add_cpu_a_call(Json& report) {
@@ -149,9 +153,10 @@ void print_run(const Json& report) {
              number(report, "/writes/rows_s"), number(report, "/writes/latency/p50_ms"),
              number(report, "/writes/latency/p99_ms"), number(report, "/writes/abandoned"),
              counts_text(report["writes"]["refusals"]));
-  if (report.contains("replaces")) {
-    fmt::print("replaces: {:.1f} rows/s, p50 {:.1f} ms, p99 {:.1f} ms\n", number(report, "/replaces/rows_s"),
-               number(report, "/replaces/latency/p50_ms"), number(report, "/replaces/latency/p99_ms"));
+  for (const char* name : kActionNames) {
+    if (!report.contains(name)) continue;
+    fmt::print("{}: {:.1f} rows/s, p50 {:.1f} ms, p99 {:.1f} ms\n", name, number(report[name], "/rows_s"),
+               number(report[name], "/latency/p50_ms"), number(report[name], "/latency/p99_ms"));
   }
   const Json roles = report.value("roles", Json::object());
   for (const auto& [name, role] : roles.items()) {

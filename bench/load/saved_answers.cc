@@ -14,11 +14,12 @@ namespace tallybench {
 
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds these by their arguments.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Filter, min_amount, min_risk, country)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Call, type, route, settled, listed, filter, merchant_id, list, from_us, to_us)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Call, type, route, ranking, k, settled, listed, filter, merchant_id,
+                                                list, from_us, to_us)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Question, call, sure_rows, possible_rows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Record, question, scheduled_us, attempts, timed, answered, replay_differed, text)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TrafficShape, seed, menu_seed, whales, lists, min_list, max_list, window_scale, menu,
-                                   zone_minutes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TrafficShape, sql, reports, seed, menu_seed, whales, lists, min_list,
+                                                max_list, window_scale, menu, zone_minutes)
 // NOLINTEND(misc-use-internal-linkage)
 
 void save_answers(const std::filesystem::path& file, const LedgerShape& ledger, const TrafficShape& traffic,

@@ -16,6 +16,8 @@ enum class Column : uint8_t { kAmount, kRisk, kCountry };
 constexpr std::array<std::pair<Column, size_t>, 3> kMenuParts = {
     {{Column::kAmount, 6}, {Column::kRisk, 3}, {Column::kCountry, 7}}};
 constexpr size_t kNewThresholds = 20'000;  // enough for 1,000 s at 2,000 calls a second
+constexpr size_t kReportZones = 12;
+constexpr std::array<uint8_t, 3> kReportLengths = {10, 20, 100};
 constexpr int64_t kEditEveryUs = 3 * kSecondUs;
 constexpr size_t kEditedMenus = 2 * kHourUs / kEditEveryUs;  // after which they repeat
 constexpr size_t kCountryRestEdits = 30;  // there are too few for each to be new, so one may return after so many
@@ -72,6 +74,12 @@ Route draw_route(Random& random, char type) {
   }
 }
 
+void draw_reported_top(Random& random, Call& call) {
+  call.k = kReportLengths.at(random.between(0, kReportLengths.size()));
+  if (random.between(0, 5) == 0)
+    call.ranking = random.between(0, 2) == 0 ? Ranking::kHighestCount : Ranking::kLowestSum;
+}
+
 }  // namespace
 
 std::string_view Call::route_name() const {
@@ -100,6 +108,8 @@ Traffic::Traffic(const Ledger& ledger, const TrafficShape& shape, WallClock wall
     list_texts_.push_back(ids.dump());
   }
   draw_menu(shape.menu, random);
+  if (shape.reports)
+    report_zones_us_ = draw_zones_us(Random(shape.menu_seed.value_or(shape.seed), UINT64_MAX - 2), kReportZones);
   if (shape.edits) draw_edits(Random(shape.edits_seed.value_or(shape.seed), UINT64_MAX - 1));
   draw_new_thresholds(Random(shape.seed, UINT64_MAX));
 }
@@ -153,7 +163,8 @@ Filter Traffic::draw_from_menu(Random& random) const {
   return menus_[edits % menus_.size()][menu_popularity_.draw(random.next())];
 }
 
-int64_t Traffic::zone_us() const {
+int64_t Traffic::draw_zone_us(Random& random) const {
+  if (shape_.reports) return report_zones_us_[random.between(0, std::ssize(report_zones_us_))];
   return shape_.moving_zones ? moving_zone_us(wall_clock_()) : shape_.zone_minutes * kMinuteUs;
 }
 
@@ -196,8 +207,9 @@ void Traffic::draw_history(Random& random, Call& call, int64_t present_us) const
   }
   const Window history{ledger_->clock(0), present_us};
   const int64_t longest_us = unseen ? std::min(kDayUs, history.length_us()) : history.length_us();
-  if (call.type == 'H') {
-    call.set_window(calendar_window(random, history, unseen ? Periods::kDays : Periods::kAny, zone_us()));
+  if (shape_.reports && !call.is_summary()) draw_reported_top(random, call);
+  if (call.type == 'H' || (shape_.reports && call.type != 'I' && random.between(0, 5) > 0)) {
+    call.set_window(calendar_window(random, history, unseen ? Periods::kDays : Periods::kAny, draw_zone_us(random)));
   } else if (call.type == 'I') {
     const double length_us = random.log_uniform(kHourUs, static_cast<double>(std::max(kHourUs, longest_us)));
     call.set_window(window_anywhere(random, history, std::llround(length_us)));
@@ -216,11 +228,12 @@ void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
     return sliding_window(random, history, draw_length(random, lengths_us, history.length_us()));
   };
   if (call.type == 'J') {
-    call.merchant_id = random.between(0, 2) == 0 ? ledger_->draw_busy_merchant(random)
-                                                 : 1 + random.between(0, ledger_->shape().merchants);
+    call.merchant_id = random.between(0, 2) == 0
+                           ? ledger_->draw_merchant(random.next(), ledger_->first_row_at(present_us))
+                           : 1 + random.between(0, ledger_->shape().merchants);
     call.set_window(last(1, 5));
   } else if (call.type == 'K') {
-    call.set_window(random.between(0, 4) == 0 ? calendar_window(random, history, Periods::kMonths, zone_us())
+    call.set_window(random.between(0, 4) == 0 ? calendar_window(random, history, Periods::kMonths, draw_zone_us(random))
                                               : last(1, 3));
   } else {
     call.set_window(last(0, 2));
@@ -228,7 +241,7 @@ void Traffic::draw_desk(Random& random, Call& call, int64_t present_us) const {
   if (call.route == Route::kMovers) call.from_us -= call.to_us - call.from_us;
 }
 
-bool Traffic::is_query(const Call& call) const { return shape_.sql && has_sql(call); }
+bool Traffic::is_query(const Call& call) const { return (shape_.sql || shape_.reports) && has_sql(call); }
 
 std::string Traffic::body(const Call& call) const {
   if (is_query(call)) return query_body(*ledger_, call, list_texts_[call.list]);
@@ -244,7 +257,7 @@ std::string Traffic::body(const Call& call) const {
   if (call.merchant_id != 0)
     out += R"(,"merchant":)" + ledger_->id_json(ledger_->stored_merchant(call.merchant_id)).dump();
   if (call.route == Route::kChargebackRates) out += fmt::format(R"(,"min_count":{})", kMinRatedRows);
-  if (!call.is_summary()) out += fmt::format(R"(,"k":{})", kTopK);
+  if (!call.is_summary()) out += fmt::format(R"(,"k":{})", call.k);
   if (call.route == Route::kVelocity) out += fmt::format(R"(,"window_s":{})", kVelocityWindowS);
   if (call.listed) out.append(R"(,"accounts":)").append(list_texts_[call.list]);
   return out + '}';

@@ -30,6 +30,9 @@ enum class Route : uint8_t {
   kWidestMerchants,
 };
 
+// Of top-accounts and top-merchants. Only SQL can ask for any but the first.
+enum class Ranking : uint8_t { kHighestSum, kHighestCount, kLowestSum };
+
 struct Filter {
   std::optional<int32_t> min_amount, min_risk, country;
 
@@ -40,6 +43,8 @@ struct Filter {
 struct Call {
   char type = 'B';  // the class
   Route route = Route::kSummary;
+  Ranking ranking = Ranking::kHighestSum;
+  uint8_t k = kTopK;
   bool settled = false;  // ends two hours before the present
   bool listed = false;   // asks only about the accounts of `list`
   Filter filter;
@@ -53,6 +58,7 @@ struct Call {
   bool is_keyed() const { return listed || merchant_id != 0; }
   int64_t asked_from_us() const { return route == Route::kMovers ? std::midpoint(from_us, to_us) : from_us; }
   void set_window(Window window) { from_us = window.from_us, to_us = window.to_us; }
+  const char* ranked_value() const { return ranking == Ranking::kHighestCount ? "count" : "sum"; }
   std::string_view route_name() const;
   std::string path() const;
 };
@@ -70,6 +76,8 @@ struct TrafficShape {
   bool sql = false;           // asks in SQL what in_sql.h can
   bool moving_zones = false;  // the calendar is in another zone in each minute of the wall clock
   bool edits = false;         // every 3 s from `started_unix_us` on, a filter of the menu gets a new value
+  bool reports =
+      false;  // in SQL, mostly for calendar windows in a dozen zones, and with other rankings and lengths of tops
   std::optional<uint64_t> edits_seed;  // if it is not `seed`
   int64_t started_unix_us = unix_us();
 };
@@ -98,7 +106,7 @@ class Traffic {
   void draw_edits(Random random);
   void draw_new_thresholds(Random random);
   Filter draw_from_menu(Random& random) const;
-  int64_t zone_us() const;
+  int64_t draw_zone_us(Random& random) const;
   void draw_recent(Random& random, Call& call, int64_t present_us, bool may_be_settled) const;
   void draw_history(Random& random, Call& call, int64_t present_us) const;
   void draw_desk(Random& random, Call& call, int64_t present_us) const;
@@ -110,6 +118,7 @@ class Traffic {
   std::vector<std::vector<uint32_t>> lists_;
   std::vector<std::string> list_texts_;
   std::vector<std::vector<Filter>> menus_;  // the first, and the one after each edit
+  std::vector<int64_t> report_zones_us_;
   std::vector<int32_t> new_thresholds_;
   mutable std::atomic<size_t> thresholds_used_ = 0;
 };

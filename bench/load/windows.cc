@@ -61,6 +61,18 @@ Window calendar_window(Random& random, Window history, Periods allowed, int64_t 
           period_start(period, history.to_us, chosen - 1) - zone_us};
 }
 
+std::vector<int64_t> draw_zones_us(Random random, size_t count) {
+  std::vector<int64_t> minutes = {-600, -540, -480, -420, -360, -300, -240, -210, -180, 0,   60,  120, 180,
+                                  210,  240,  300,  330,  345,  360,  420,  480,  540,  570, 600, 660, 720};
+  std::vector<int64_t> zones_us;
+  while (zones_us.size() < count) {
+    const auto chosen = minutes.begin() + random.between(0, std::ssize(minutes));
+    zones_us.push_back(*chosen * kMinuteUs);
+    minutes.erase(chosen);
+  }
+  return zones_us;
+}
+
 int64_t moving_zone_us(int64_t wall_us) {
   constexpr int64_t kQuarterUs = 15 * kMinuteUs;
   constexpr int64_t kZones = kDayUs / kQuarterUs;

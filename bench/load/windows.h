@@ -32,6 +32,8 @@ enum class Periods : uint8_t { kAny, kDays, kMonths };
 // A whole day, week from Monday or month in a zone that is `zone_us` ahead of UTC, the nth latest with weight 1/n.
 // If the history holds none, it is yesterday or the last month.
 Window calendar_window(Random& random, Window history, Periods allowed, int64_t zone_us);
+// So many of the offsets from UTC that countries use.
+std::vector<int64_t> draw_zones_us(Random random, size_t count);
 // A zone for each minute of the wall clock. It takes all 96 quarters of an hour before one returns.
 int64_t moving_zone_us(int64_t wall_us);
 

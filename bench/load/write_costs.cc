@@ -29,8 +29,8 @@ double time_writes(const Setup& setup, const Requests& requests, int64_t body_ro
 }
 
 // Without a key, like the new rows that it is compared with.
-std::shared_ptr<const Request> unkeyed_replace(const Ledger& ledger, std::span<const Replacement> replacements) {
-  auto request = std::make_shared<Request>(*replace_request(ledger, replacements));
+std::shared_ptr<const Request> unkeyed_replace(const Ledger& ledger, std::span<const Correction> replacements) {
+  auto request = std::make_shared<Request>(*correction_request(ledger, replacements));
   request->headers.clear();
   return request;
 }
@@ -47,13 +47,13 @@ double time_new_rows(Setup& setup, const Ledger& ledger, int64_t bodies, int64_t
 }
 
 // Gives these rows the amounts that the oracle knows.
-void restore(const Setup& setup, const Ledger& ledger, std::vector<Replacement> changed) {
+void restore(const Setup& setup, const Ledger& ledger, std::vector<Correction> changed) {
   std::map<int64_t, int32_t> replaced;
-  for (const Replacement& one : ledger.replacements(0, setup.state.rows)) replaced[one.target] = one.amount;
-  for (Replacement& one : changed)
+  for (const Correction& one : ledger.corrections(0, setup.state.rows)) replaced[one.target] = one.amount;
+  for (Correction& one : changed)
     one.amount = replaced.contains(one.target) ? replaced.at(one.target) : ledger.row(one.target).amount;
   Client client(setup.target);
-  for (std::span<const Replacement> rest = changed; !rest.empty();) {
+  for (std::span<const Correction> rest = changed; !rest.empty();) {
     const auto body = rest.first(std::min<size_t>(rest.size(), kRestoredRowsABody));
     confirm_replace(client.fetch(unkeyed_replace(ledger, body), kTimeoutUs), std::ssize(body));
     rest = rest.subspan(body.size());
@@ -65,9 +65,11 @@ void restore(const Setup& setup, const Ledger& ledger, std::vector<Replacement> 
 Json measure_write_costs(Setup& setup, int64_t bodies, size_t parallel) {
   setup.settle();
   if (setup.state.rows == 0) throw std::runtime_error("the ledger has no rows to replace");
+  if (!setup.state.ledger.backfills.empty())
+    throw std::runtime_error("a backfill has deleted rows: load the ledger anew");
   const Ledger ledger(setup.state.ledger);
   Random random(fresh_seed(), 0);
-  std::vector<Replacement> changed;
+  std::vector<Correction> changed;
   const auto time_replaces = [&](int64_t count, int64_t body_rows) {
     Requests requests;
     while (std::ssize(requests) < count) {

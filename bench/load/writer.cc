@@ -38,20 +38,21 @@ void Writer::send_next_rows(int64_t due_us) {
   const int64_t end = first + options_.body_rows;
   unacknowledged_.insert(first);
   send({insert_request(*ledger_, first, end), first, due_us}, client_.pick());
-  const std::vector<Replacement> replacements = ledger_->replacements(first, end);
-  if (replacements.empty()) return;
-  unacknowledged_.insert(first);
-  for (const Replacement& replacement : replacements) replacing_.emplace(replacement.target, first);
-  send({replace_request(*ledger_, replacements), first, due_us, replacements}, client_.pick());
+  const auto groups = independent_groups(ledger_->corrections(first, end));
+  for (const auto& group : groups) {
+    unacknowledged_.insert(first);
+    for (const Correction& correction : group) correcting_.emplace(correction.target, first);
+  }
+  for (const auto& group : groups) send({correction_request(*ledger_, group), first, due_us, group}, client_.pick());
 }
 
-// The writes of one row must take effect in the ledger's order, so a replacement waits for those before it.
+// The writes of one row must take effect in the ledger's order, so a correction waits for those before it.
 bool Writer::must_wait(const Body& body) const {
-  return std::ranges::any_of(body.replacements, [&](const Replacement& replacement) {
+  return std::ranges::any_of(body.corrections, [&](const Correction& correction) {
     const bool own_rows_stored =
         progress_->acknowledged == body.first_row && unacknowledged_.count(body.first_row) == 1;
-    const bool stored = replacement.target < progress_->acknowledged || own_rows_stored;
-    return !stored || replacing_.lower_bound({replacement.target, 0})->second != body.first_row;
+    const bool stored = correction.target < progress_->acknowledged || own_rows_stored;
+    return !stored || correcting_.lower_bound({correction.target, 0})->second != body.first_row;
   });
 }
 
@@ -76,18 +77,19 @@ void Writer::handle(const Body& body, size_t node, const Response& response) {
 }
 
 void Writer::acknowledge(const Body& body, const Response& response) {
-  if (body.replacements.empty()) {
+  if (body.corrections.empty()) {
     confirm_insert(response, options_.body_rows);
   } else {
-    confirm_replace(response, std::ssize(body.replacements));
+    confirm_corrections(response, *ledger_, body.corrections);
   }
-  for (const Replacement& done : body.replacements) replacing_.erase(replacing_.find({done.target, body.first_row}));
+  for (const Correction& done : body.corrections) correcting_.erase(correcting_.find({done.target, body.first_row}));
   unacknowledged_.erase(unacknowledged_.find(body.first_row));
   progress_->acknowledged = unacknowledged_.empty() ? progress_->sent.load() : *unacknowledged_.begin();
   if (body.scheduled_us < 0) return;
-  auto& acks = body.replacements.empty() ? log_.acks : log_.replace_acks;
-  acks.push_back({body.scheduled_us, now_us() - start_us_ - body.scheduled_us});
-  log_.replaced_rows += std::ssize(body.replacements);
+  const WriteLog::Ack ack{body.scheduled_us, now_us() - start_us_ - body.scheduled_us};
+  if (body.corrections.empty()) return log_.acks.push_back(ack);
+  log_.correction_acks[body.corrections.front().action].push_back(ack);
+  log_.corrected_rows[body.corrections.front().action] += std::ssize(body.corrections);
 }
 
 void Writer::retry(Body body, size_t node) {

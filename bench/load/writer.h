@@ -11,7 +11,7 @@ namespace tallybench {
 
 // How far the ledger has been written. The writer's thread advances it, and callers on any thread read it.
 struct Progress {
-  std::atomic<int64_t> acknowledged;  // every row below is durable, and so are the replacements that came with them
+  std::atomic<int64_t> acknowledged;  // every row below is durable, and so are the corrections that came with them
   std::atomic<int64_t> sent;          // no row from here on has left the driver
 };
 
@@ -19,13 +19,14 @@ struct WriteLog {
   struct Ack {
     int64_t scheduled_us, latency_us;
   };
-  std::vector<Ack> acks, replace_acks;
-  int64_t replaced_rows = 0;
+  std::vector<Ack> acks;
+  std::map<Action, std::vector<Ack>> correction_acks;
+  std::map<Action, int64_t> corrected_rows;
   std::map<std::string, int64_t> refusals;
   int64_t abandoned = 0;
 };
 
-// The write stream. An arrival sends a body of the ledger's next rows, and another of the replacements that come with
+// The write stream. An arrival sends a body of the ledger's next rows, and others of the corrections that come with
 // them. Each is retried until it is acknowledged.
 class Writer {
  public:
@@ -47,7 +48,7 @@ class Writer {
     std::shared_ptr<const Request> request;
     int64_t first_row;
     int64_t scheduled_us;
-    std::vector<Replacement> replacements;  // none in a body of new rows
+    std::vector<Correction> corrections;  // of one action; none in a body of new rows
     int64_t pause_us = 0;
   };
   void await_arrival();
@@ -65,8 +66,8 @@ class Writer {
   Options options_;
   int64_t start_us_ = 0;
   std::atomic<bool> stopped_ = false;
-  std::multiset<int64_t> unacknowledged_;                 // the first row of each body
-  std::multiset<std::pair<int64_t, int64_t>> replacing_;  // each target in those bodies, with its body's first row
+  std::multiset<int64_t> unacknowledged_;                  // the first row of each body
+  std::multiset<std::pair<int64_t, int64_t>> correcting_;  // each target in those bodies, with its body's first row
   WriteLog log_;
 };
 

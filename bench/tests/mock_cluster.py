@@ -21,28 +21,52 @@ FILTERS = {
 }
 
 
+def read_rows(body):
+    return pyarrow.csv.read_csv(io.BytesIO(body))
+
+
+def keys_of(rows):
+    return list(zip(rows["account_id"].to_pylist(), rows["txn_id"].to_pylist(), strict=True))
+
+
 class Ledger:
     def __init__(self):
         self.database = duckdb.connect(config={"threads": 2})
-        self.stored, self.types = set(), {}
+        self.stored, self.keys, self.types = set(), set(), {}
 
     def create(self, schema):
         self.types = {column["name"]: TYPES[column["type"]] for column in schema["columns"]}
         self.database.execute(f"CREATE TABLE IF NOT EXISTS activity ({', '.join(map(' '.join, self.types.items()))})")
 
     def insert(self, body):
-        rows = pyarrow.csv.read_csv(io.BytesIO(body))
-        ids = rows["txn_id"].to_pylist()
-        fresh = rows.filter(pyarrow.array([number not in self.stored for number in ids]))
-        self.stored.update(ids)
-        self.database.from_arrow(fresh).insert_into("activity")
+        rows, fresh = read_rows(body), {}
+        for at, key in enumerate(keys_of(rows)):
+            if key not in self.keys:
+                fresh[key] = at
+        self.store(rows, fresh)
         return {"inserted": len(fresh), "duplicates": len(rows) - len(fresh)}
 
     def replace(self, body):
-        rows = pyarrow.csv.read_csv(io.BytesIO(body)).select(["amount", "txn_id"]).to_pylist()
-        self.database.executemany("UPDATE activity SET amount = $amount WHERE txn_id = $txn_id", rows)
-        known = sum(row["txn_id"] in self.stored for row in rows)
-        return {"inserted": len(rows) - known, "replaced": known}
+        rows, known = read_rows(body), self.delete(body)["deleted"]
+        self.store(rows, {key: at for at, key in enumerate(keys_of(rows))})
+        return {"inserted": len(set(keys_of(rows))) - known, "replaced": len(rows) - len(set(keys_of(rows))) + known}
+
+    def delete(self, body):
+        rows = read_rows(body)
+        self.keys.difference_update(keys_of(rows))
+        self.database.register("gone", rows)
+        query = "DELETE FROM activity a USING gone g WHERE a.account_id = g.account_id AND a.txn_id = g.txn_id"
+        return {"deleted": self.database.execute(query).fetchone()[0]}
+
+    def store(self, rows, places):
+        self.keys.update(places)
+        self.stored.update(txn_id for _, txn_id in places)
+        self.database.from_arrow(rows.take(pyarrow.array(places.values(), "int64"))).insert_into("activity")
+
+    def query(self, sql):
+        result = self.database.execute(sql)
+        names = [column[0] for column in result.description]
+        return {"rows": [dict(zip(names, row, strict=True)) for row in result.fetchall()]}
 
     def answer(self, route, args):
         args |= {name: datetime.fromisoformat(args[name]) for name in ("from", "to")}
@@ -140,7 +164,7 @@ class MockCluster:
         self.ledger, self.lock, self.stopped = Ledger(), threading.Lock(), threading.Event()
         self.results, self.attempts = {}, []
         self.tamper = lambda answer: answer
-        self.loses_writes = self.loses_replaces = False
+        self.loses_writes = self.loses_replaces = self.loses_deletes = False
         self.nodes = [Server(("127.0.0.1", 0), Handler) for _ in range(2)]
         self.urls = ",".join(f"http{'s' if certificate else ''}://127.0.0.1:{n.server_port}" for n in self.nodes)
         for node in self.nodes:
@@ -154,12 +178,16 @@ class MockCluster:
     def serve(self, path, key, body):
         if path.endswith("=replace"):
             return {"replaced": body.count(b"\n") - 1} if self.loses_replaces else self.ledger.replace(body)
+        if path.endswith("/deletions"):
+            return {"deleted": body.count(b"\n") - 1} if self.loses_deletes else self.ledger.delete(body)
         if "/rows" in path:
             return {"inserted": body.count(b"\n") - 1} if self.loses_writes else self.ledger.insert(body)
         if path == "/v1/tables/activity":
             self.ledger.create(json.loads(body))
         if key and key not in self.results:
-            self.results[key] = self.tamper(self.ledger.answer(path.rsplit("/", 1)[1], json.loads(body)))
+            route, args = path.rsplit("/", 1)[1], json.loads(body)
+            answer = self.ledger.query(args["sql"]) if route == "query" else self.ledger.answer(route, args)
+            self.results[key] = self.tamper(answer)
         return self.results.get(key, {})
 
     def close(self):
