@@ -15,6 +15,9 @@ So infinities, NaN and signed zeros need no rules of their own. A fraction is tw
 - **A rounded quotient is a decimal only if no divisor can be zero,** which `plan/facts.cc` works out. A decimal has no infinity, and a null in its place would drop the row from a sum in silence. Always keeping the float would merge the
   groups of `floor(id / 100)` for large ids.
 - **The others still add up exactly.** Their units are whole floats, and a sum of floats is exact. Without that, 0.10 and 0.20 gave 0.30000000000000004.
+- **A rounded quotient times a decimal is a quotient again.** As a decimal, `round(amount / fx, 8) * fx` passed 64 bits at 92,000 and was refused, where floats had answered. Its sum is taken in two exact parts, before and after the point.
+  Its key, minimum and maximum are floats. A rounded value that by itself passes 64 bits, such as `round(big / 7, 2)`, is still refused: floats printed wrong digits for it.
+- **`IN` looks a quotient up by its float,** and checks that it has no further digits. Comparing item by item had limited a list to 100.
 - **A key, a minimum and a maximum travel as floats,** and are rounded by the digits that they print. That is right whenever the quotient has up to 15 digits. Arithmetic on them is that of floats.
 - **The coordinator chooses the meaning,** by the catalog's level. At level 2 it makes 0.8.0's plans, for groups too, so an answer has one meaning whichever releases its hosts run. The type is part of the function's hash, so no
   slice of the old meaning serves the new. A plain `sum(a / b)` has the same function at both levels, and keeps its slices.

@@ -118,3 +118,11 @@ def test_quotients_go_by_their_exact_values(cluster: Cluster, of_groups: bool) -
         assert len(ours) == len(right)
         for our, exact in zip(ours, right, strict=True):
             assert our == exact or (abs(exact) >= 10**12 and float(our) == float(exact)), sql
+
+
+def test_a_long_list_may_follow_a_quotient(cluster: Cluster) -> None:
+    table = create_with(cluster, n="int32")
+    cluster.insert(table, [{"k": number, "id": number, "n": number % 4} for number in range(100)])
+    items = ", ".join(f"{half / 2}" for half in range(3000))
+    right = sum(number % 4 != 0 and 2 * number % (number % 4) == 0 for number in range(100))
+    assert ask(cluster, f"select count(*) as v from {table} where id / n in ({items})").ok()["rows"] == [{"v": right}]

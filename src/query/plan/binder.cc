@@ -363,11 +363,20 @@ class Binder {
     if (terms_.type(term).kind != Kind::quotient) return aggregate({Fold::sum, term, distinct});
     const std::optional<int> decimals = terms_.facts(term).decimals;
     if (!decimals) return aggregate({Fold::sum, TH_TRY(terms_.only_float(term))});
+    if (terms_.facts(term).is_finite && *decimals <= Terms::kMostCellDigits) return sum_in_parts(term, *decimals);
     const TermId unit = TH_TRY(terms_.integer(power_of_ten(*decimals)));
     const TermId units = TH_TRY(aggregate({Fold::sum, TH_TRY(terms_.arithmetic('*', term, unit))}));
     const TermId is_whole = TH_TRY(terms_.within(units, ordered(-0x1p53), ordered(0x1p53)));
     const TermId exact = TH_TRY(terms_.choose(is_whole, TH_TRY(terms_.to_exact(units, 0)), units));
     return terms_.arithmetic('/', exact, unit);
+  }
+
+  // The digits before the point and those after it each fit a row's cell.
+  Result<TermId> sum_in_parts(TermId term, int decimals) {
+    const TermId whole = TH_TRY(terms_.round(term, Rounding::down, 0));
+    const TermId rest = TH_TRY(terms_.to_exact(TH_TRY(terms_.arithmetic('-', term, whole)), decimals));
+    const TermId wholes = TH_TRY(aggregate({Fold::sum, whole}));
+    return terms_.arithmetic('+', wholes, TH_TRY(aggregate({Fold::sum, rest})));
   }
 
   bool may_lack_values(TermId term) const { return terms_[term].nullable || bound_.keys.empty(); }

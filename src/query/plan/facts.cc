@@ -43,6 +43,9 @@ Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Fa
   const auto all = [&](std::span<const TermId> args, bool Facts::* fact) {
     return !args.empty() && std::ranges::all_of(args, [&](TermId arg) { return facts[arg].*fact; });
   };
+  const auto any = [&](bool Facts::* fact) {
+    return std::ranges::any_of(values, [&](TermId arg) { return facts[arg].*fact; });
+  };
   const bool is_null = term.op == Op::null;
   const bool keeps_non_zero = term.op == Op::to_real || term.op == Op::multiply || term.op == Op::divide ||
                               term.op == Op::choose || term.op == Op::coalesce;
@@ -50,6 +53,8 @@ Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Fa
   const bool stays_finite = all(values, &Facts::is_finite) && (!divides || facts[term.args[1]].is_never_zero);
   return {
       .is_fixed = is_null || term.op == Op::constant || all(term.args, &Facts::is_fixed),
+      .is_of_row = term.op == Op::input || any(&Facts::is_of_row),
+      .is_divided = term.type.kind == Kind::quotient || any(&Facts::is_divided),
       .is_never_zero = is_null || (term.op == Op::constant && comparable(term.low.value(), term.type) != 0) ||
                        (term.op == Op::aggregate && term.high.low == 1) || leaves_out_zero(term, terms) ||
                        (keeps_non_zero && all(values, &Facts::is_never_zero)),

@@ -122,6 +122,9 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
   const Type from = this->type(id);
   if (from == type) return id;
   if (from.kind == Kind::unknown) return constant({type});
+  if (type == kQuotient && from.kind == Kind::exact && terms_[id].op == Op::constant &&
+      terms_[id].low.value() != terms_[id].low.low)
+    return long_constant(terms_[id].low.value(), from);
   if (type.is_float() && (from.kind == Kind::exact || from == kQuotient))
     return add({.op = Op::to_real, .type = type, .args = {id}, .low = {1}});
   const bool rescales = from.kind == Kind::exact && type.kind == Kind::exact && from.scale < type.scale;
@@ -129,6 +132,13 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
     return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));
   const TermId factor = TH_TRY(integer(power_of_ten(type.scale - from.scale)));
   return add({.op = Op::multiply, .type = type, .args = {id, factor}});
+}
+
+// A row's cell has 64 bits, so the quotient is put together from two.
+Result<TermId> Terms::long_constant(Int128 units, Type type) {
+  const Int128 base = power_of_ten(kMostCellDigits);
+  const TermId high = TH_TRY(convert(TH_TRY(constant({type, units / base})), kQuotient, "a constant"));
+  return arithmetic('+', TH_TRY(arithmetic('*', high, TH_TRY(integer(base)))), TH_TRY(constant({type, units % base})));
 }
 
 Result<TermId> Terms::number(TermId id, std::string_view what) {
@@ -168,6 +178,11 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
     return shift(TH_TRY(time(a, what)), TH_TRY(reread(b, Kind::interval)), sign == '+' ? 1 : -1);
   a = TH_TRY(number(a, what));
   b = TH_TRY(number(b, what));
+  // A rounded quotient and a rate soon have more digits than a row's cell, so their product is a quotient again.
+  const auto outgrows = [this](TermId one, TermId other) {
+    return facts_[one].is_divided && facts_[one].is_of_row && type(one).kind == Kind::exact && type(other).scale > 0;
+  };
+  if (sign == '*' && (outgrows(a, b) || outgrows(b, a))) a = TH_TRY(convert(a, kQuotient, what));
   if (type(a).kind == Kind::exact && type(b).kind == Kind::exact && (sign == '*' || sign == '/')) {
     const Type quotient = level_ >= kLevelOfQuotients ? kQuotient : kReal;
     if (sign == '/') return add({.op = Op::divide, .type = quotient, .args = {a, b}, .low = {1}});
@@ -254,8 +269,9 @@ Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
 // An item that the list cannot hold is compared by itself.
 Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
   const Type subject = type(id);
+  if (subject == kQuotient) return listed_quotient(id, std::move(items));
   Term list{.op = Op::listed, .type = kBoolean, .args = {id}};
-  std::vector<TermId> others;
+  std::vector<Constant> others;
   for (Constant& written : items) {
     Constant item = TH_TRY(read_as(std::move(written), subject.kind));
     const bool has_place = item.value && has_place_for(subject, item.type);
@@ -263,9 +279,7 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
     if (item.value && subject.kind == Kind::text && item.type == subject) {
       list.texts.push_back(std::move(item.text));
     } else if (low != static_cast<std::int64_t>(low)) {
-      if (others.size() == kMostOddItems)
-        return bad_sql("a list may have {} items that are not of the type before IN, or beyond 64 bits", kMostOddItems);
-      others.push_back(TH_TRY(compare("=", id, TH_TRY(constant(std::move(item))))));
+      others.push_back(std::move(item));
     } else if (low == high) {
       list.list.push_back(static_cast<std::int64_t>(low));
     }
@@ -276,9 +290,37 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
   };
   tidy(list.list);
   tidy(list.texts);
-  TermId any = TH_TRY(add(std::move(list)));
-  for (const TermId other : others) any = TH_TRY(join(Op::any, any, other));
-  return any;
+  return or_one_of(TH_TRY(add(std::move(list))), id, std::move(others));
+}
+
+// Floats tell decimals of 15 digits apart. So a quotient is such an item if it has the item's float, and no more
+// digits after the point. A float among the items is compared as a float.
+Result<TermId> Terms::listed_quotient(TermId id, std::vector<Constant> items) {
+  int scale = 0;
+  for (Constant& item : items) {
+    item = TH_TRY(read_as(std::move(item), Kind::quotient));
+    scale = std::max<int>(scale, item.type.scale);
+  }
+  std::vector<Constant> decimals;
+  std::vector<Constant> floats;
+  std::vector<Constant> others;
+  for (Constant& item : items) {
+    const Int128 units = place_of(item, {Kind::exact, static_cast<std::uint8_t>(scale)}).first;
+    const bool is_short = item.value && item.type.kind == Kind::exact && std::max(units, -units) < power_of_ten(15);
+    (is_short ? decimals : item.type == kReal ? floats : others).push_back(std::move(item));
+  }
+  const TermId real = TH_TRY(convert(id, kReal, "IN"));
+  const TermId ends = TH_TRY(compare("=", id, TH_TRY(round_to(kQuotient, id, Rounding::nearest, scale))));
+  const TermId is_decimal = TH_TRY(join(Op::all, TH_TRY(listed(real, std::move(decimals))), ends));
+  return or_one_of(TH_TRY(join(Op::any, is_decimal, TH_TRY(listed(real, std::move(floats))))), id, std::move(others));
+}
+
+Result<TermId> Terms::or_one_of(TermId test, TermId id, std::vector<Constant> items) {
+  if (items.size() > kMostOddItems)
+    return bad_sql("a list may have {} items that are not of the type before IN, or beyond 64 bits", kMostOddItems);
+  for (Constant& item : items)
+    test = TH_TRY(join(Op::any, test, TH_TRY(compare("=", id, TH_TRY(constant(std::move(item)))))));
+  return test;
 }
 
 Result<TermId> Terms::is_null(TermId id) {

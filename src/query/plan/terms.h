@@ -16,6 +16,9 @@ class Terms {
   // Of a list, those that do not have its subject's type. Each is looked up among all terms.
   static constexpr std::size_t kMostOddItems = 100;
 
+  // Any number of so many digits fits a row's cell.
+  static constexpr int kMostCellDigits = 18;
+
   explicit Terms(Level level) : level_(level) {}
 
   // Until the next is made.
@@ -66,6 +69,9 @@ class Terms {
   Result<Term> fold(Term term) const;
   Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
   Result<TermId> shift(TermId time, TermId interval, int sign);
+  Result<TermId> long_constant(Int128 units, Type type);
+  Result<TermId> listed_quotient(TermId id, std::vector<Constant> items);
+  Result<TermId> or_one_of(TermId test, TermId id, std::vector<Constant> items);
   Result<TermId> round_to(Type type, TermId id, Rounding rounding, int digits);
 
   Level level_;

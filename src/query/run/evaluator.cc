@@ -322,7 +322,8 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
 
 std::unexpected<Error> overflow() {
   return fail(Code::budget, "overflow",
-              "a value of the query passes 64 bits in a row or 120 bits in a group, or a division by zero is cast");
+              "a value of the query passes 64 bits in a row or 120 bits in a group, or a division by zero is cast; "
+              "round to fewer digits, or cast an operand to double precision");
 }
 
 std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows) {
