@@ -1,0 +1,134 @@
+# The promises of 0.9.0
+
+A model that had written none of the code listed what this release adds, changes and withdraws, and judged the records of 12 runs on real processes: 59,471 answers and 554 swaps, with no violation.
+One new promise was broken, which came from reading the code: a purge missed a stage that a rescue had forgotten. It is mended. S4 fails as before.
+No run had PostgreSQL, Kafka, Delta, S3 or mixed releases, so the promises about those rest on the project's own tests.
+
+The ids are those of [the last check](promise-check-0.8.md). "Held" means that the checks met no violation, and the number after it counts them. Many promises have clauses that no check reached.
+
+## The runs
+
+The machine was busy with other work, so nothing here says anything about speed. All but the large run shared four cores.
+
+| Cluster and faults | Commit | Faults | Swaps | Answers |
+|---|---|---|---|---|
+| 5 nodes; cut links, pauses, slow disks and wrong clocks | 426bf784 | 12 | 23 | 2,917 |
+| 5 nodes and a gateway; chiefly replacements, with leaders paused and cut off, and old disks | 426bf784 | 39 | 55 | 3,900 |
+| 5 nodes with an archive; a time of it, its end and a backup are restored | 426bf784 | 17 | 26 | 4,022 |
+| 3 nodes, of which two lose their disks and are declared lost | 426bf784 | 7 | 59 | 6,976 |
+| 5 nodes; a draw from all faults | 426bf784 | 43 | 49 | 5,922 |
+| 5 nodes; empty and old disks, kills of all; every type, and racing writes | c28d2bbf with the mend below | 47 | 66 | 5,602 |
+| 5 nodes; the loss of unsynced bytes | c28d2bbf with the mend below | 83 | 57 | 5,689 |
+| 5 nodes and 2 gateways, through relays; overlapping faults | 5ba39e2b | 70 | 59 | 8,950 |
+| **50 nodes and 1,200 partitions**, default limits; kills, pauses, empty and old disks. No backups, purges or exports | 5ba39e2b | 16 | 34 | 1,972 |
+| Rescues again, with another seed | 76d876f3 | 7 | 55 | 6,152 |
+| The archive again | 76d876f3 | 22 | 28 | 3,742 |
+| Replacements again | 76d876f3 | 32 | 43 | 3,627 |
+
+Requests that were written for single promises (access, exact sums, caps, loads, addresses, deadlines, backups and the scrub) ran at 5ba39e2b. 2,193 answers raced so many writes that they were not judged.
+
+To judge a swap, one must know when its stage opened. So each `load --replace` talks through a relay, which notes that answer, and holds the swap back for up to 2 s while clients write, repeat, delete and call.
+An eighth of the commands are killed, and some race each other.
+
+Two things show that the judge can see a fault.
+
+- Each record was doctored, in 61 ways in all, of which 22 are new. In every run, each kind of lie that could be told was caught.
+- A build without the stage's fence in the partitions gave 151 violations of SW3 in 8,780 answers: an insert was acknowledged beside a stage, and vanished.
+
+One further run at 426bf784 gave 19 violations, and the checker was wrong. It expected tokens to outlast a rescue that [ends them](../docs/operations.md#a-lost-majority). Its operator now gives `--keep-tokens`, and a second model found that as strict.
+So the rescue that ends tokens is checked only by `tests/access`.
+
+## New promises
+
+| Id | Promise | Verdict |
+|---|---|---|
+| SW1 | A call sees one generation whole, in SQL and in a service of one or two rounds | held, 24,963 |
+| SW2 | No call sees an earlier generation than another has seen, or than a finished replacement made | held, 49,902 |
+| SW3 | No insert that is sent after a stage has opened is acknowledged and then vanishes in its swap | held, 31,667 |
+| SW4 | No row that is erased after a stage has opened returns with it, and no deleted version with any | held, 23,157 |
+| SW5 | A keyed write or delete that is repeated across a swap applies once, and gets its first answer | held, 37,304 |
+| SW6 | A replacement that was given up, or has not sent its swap, changes no row | held, 24,963 |
+| SW7 | A restore has one generation whole, of its time, and no stage | held, 180 |
+| SW8 | A swap causes no final refusal of a call, and a replacement succeeds once the faults end | held, 24. That counts the latter; SW1 counts the calls |
+| SW9 | Only inserts and updates get `409 being_replaced`, only beside a stage, and they store nothing | held, 27,193 |
+| SW10 | A purge covers stages and swapped-out rows | **broken** after a rescue, and mended. Otherwise held, 21 |
+| SW11 | Long windows go on after a swap, as its slices are made first | not checked |
+| MR1 | A mirror refuses other inserts until it is ended | held, 1,120. The mark was set over HTTP |
+| MR2 | A mirror serves deletes and repeats | held, 560 |
+| MR3 | A mirror of PostgreSQL, a topic or a Delta table equals a new copy, or is copied anew, or stops and keeps its rows | not checked |
+| MR4 | A partition shows all of its share of a transaction or none, or gives `503` | not checked |
+| CL1 | After a costly rescue, a load stores nothing and names the way on | held, 6 |
+| CL2 | Calls and HTTP writes go on in a closed table | held, 6 |
+| CL3 | `source open` or `load --replace` opens it | held, 6. Not `source adopt`, `--skip-lost` or `--copy-again` |
+| CL4 | Only a rescue closes a table | held, 23 |
+| TU1 | No late piece of a killed load undoes a later load | held, 389 |
+| FL1 | A fill sets only null columns, in one step, and keeps the version | held, 1,303 |
+| FL2 | The source's next version applies after a fill | held, 1,303 |
+| TI1 | A row with the stored version and other values is counted and named as a tie | held, 1,303. Over HTTP only |
+| PT9 | `restore --to` refuses an undated time, and both ends that it names can be restored | not checked. No run met such a time |
+| AV11 | A cluster whose folders were all adopted from copies writes no archive until `archive start` | not checked |
+| LD21 | `source rename` moves the records of a file or a folder | not checked |
+| AG5 | A path binds only numbers, dates and slugs, so decoding changes no valid one | not checked |
+
+## Changed and withdrawn promises
+
+| Id | Now | Verdict |
+|---|---|---|
+| W2 | Keys of writes also outlast a swap | held, 13,792 |
+| VD4 | So do deleted versions | held, 13,841 |
+| W9 | A replacement that begins after a delete brings the row back, unless the table has versions | held, 31,417 |
+| D9 | A costly rescue also closes tables to their sources | held, 18. Always with `--keep-tokens` |
+| LD9 | A name is one file. A changed file without keys is refused, and stores nothing | held, 158 |
+| LD10 | **Withdrawn** for logs that keep one name. Logs with dated names lose and double no row | held, 308. Not with packed logs |
+| LD11 | **`--if-changed=edited` is withdrawn.** `--replace`, or a deletion and a load, leaves exactly the new rows | held, 158 |
+| LD20 | A write with a table's id also gets `404` after a swap | held, 130. Only after drops |
+| LD15 | An old table also needs `source open` | not checked |
+| FO4 | Replaced by MR4 | not checked |
+| FO5 | In a mirror, a rejected record removes its row | not checked |
+| FD4 | A renamed or changed file without keys stops the follower | not checked |
+| PG1, PG6 | Copies are staged, and begin by themselves where the source still has everything | not checked |
+| PG3 | Long values need `REPLICA IDENTITY FULL` | not checked |
+| PG5 | **Withdrawn** for other writers' rows, as a mirror has none | not checked |
+| KF4 | With `version_by`, a delete without a version stops the follower | not checked |
+| KF5 | A compacted topic's key must be the primary key | not checked |
+| PT1, PT4 | An undated time is refused | held, 354 |
+| X12 | Without a lease, only the monitoring token and the secret open the state and the metrics | not checked |
+| AG3 | Casts to `long` and `size_t` do not build; some wraps remain | not checked |
+| Q5 | Quotients of exact numbers are exact | not checked |
+| UP1, UP4 | Node by node only from level 2. A stopped cluster rises to it by itself | not checked |
+| UP9, V9 | **Withdrawn** for services of earlier SDKs, which get `needs_rebuild` at level 3 | not checked |
+
+## The others
+
+**Held (124):** D1-3, D6-7, F1-4, O1-5, K1-8, K10, S1, S3, W1, W3-8, W10-11, W13, T1-2, C1-7, C9, X1, X3-5, R1-5, B1-5, E1-2, V4-5, V7, P1, FN3-5, FN7-9, SL1-2, SL7, SL11, RK1-7, RK9, RK11, WN1-3,
+CA1, IX1-3, RF1-3, Q1, Q6-7, Q11, LD2, LD7-8, LD12-13, LD19, VD1-3, VD5, FO1-2, FD1-2, EX1-2, EX4, AV1-2, AV5, PT2-3, PT5-6, RP1-2.
+
+**Broken as before:** S4, as the last check read it. Beside kills, one call moved 21,288 bytes under a `call_bytes` of 20,000. The manual applies that cap only to the merged partial.
+
+**Broken in the last check, and not tried again in that way:** K11, S2, C10, V1-2, M1, OV1, OV6, OV9. The records met no violation of those that they judge. [Known issues](../docs/known-issues.md) has the ones that are open.
+
+**Not checked (142):** D4-5, D8, D10-12, O6, S5, W12, W14-15, T3, C8, C11, X2, X6-11, X13-14, R6-10, B6, V3, V6, V8, V10-12, M2-3, P2-6, FN1-2, FN6, FN10-15, AG1-2, AG4, SL3-6, SL8-10, SL12, RK8, RK10,
+CA2-3, IX4-5, RF4, Q2-4, Q8-10, LD1, LD3-6, LD14, LD16-18, FO3, FO6-8, PG2, PG4, PG7, KF1-3, FD3, EX3, EX5-7, AV3-4, AV6-10, PT7-8, RP3-4, UP2-3, UP5-8, SB1-8, RD1-7, OV2-5, OV7-8,
+OV10, PK1-4.
+
+## A purge after a rescue
+
+A costly rescue forgets open stages, and the partitions keep their rows, since one may have been swapped in. A row that was then deleted and purged stayed in three blocks, although the purge succeeded.
+
+| Option | Verdict |
+|---|---|
+| Drop the stages at the rescue | A node's later catalog may yet name one as the table; see [staging.md](staging.md#rescues) |
+| Refuse the purge until a table is made | An erasure would wait for an unrelated step |
+| **The purge gives up forgotten tables and stages, as making a table does** | Chosen. It needs every node, so no later catalog is left. It already deletes set-aside files that may be the only copy |
+
+`test_a_purge_erases_a_row_from_a_stage_that_a_rescue_has_forgotten` failed before 5ba39e2b. Like making a table, the rule needs a disk that is still declared lost, so it misses a catalog that went back without one.
+
+A rescue to before a swap still loses the new rows. The `500 table_missing` of a call now names `load --replace` while the table is closed.
+
+## A second reading of changed tests
+
+| Test | Verdict |
+|---|---|
+| `sim/archive_test.cc` | As strict about states. Of its 243 drawn times, 19 are refused as undated, and both ends are restored for each. It would not notice needless refusals, which `tests/archive` does with right clocks |
+| `sim/upgrade_test.cc` | Weaker alone, as it lost "is refused and changes nothing". As strict together with the handshake's test and `test_a_node_that_skips_a_level_beside_running_ones_changes_nothing` |
+| `tools/faultrun` | Stricter: it counts ties and judges swaps. It ignores the new list `tied`, and no client writes to its replaced table, so it cannot see a write that vanishes in a swap |
