@@ -90,3 +90,27 @@ A host answers some 5,900 then, at 160 µs each. What is left of the gap to `sha
 
 In the last two, a tenth of the calls still waited for slices after more passes than the partition has full blocks. We suspect the families that began late, which need a pass of their own.
 We did not run the old build beside it, so we do not know whether this is a regression.
+
+## The gate
+
+Fifty real hosts had 87-93% of 2,000 calls/s on time while `share` held 6,000, so a change could pass our benchmark and fail on a fleet. We took `three-shares` towards the fleet one step at a time, in single unchecked runs at that rate.
+
+| Step | On time |
+|---|---|
+| 15% of each core is taken; 25% | 77%; 69% |
+| 3,000 reads a second; 1,500 | 100%; 53% |
+| Calendar windows are fresh | 93% |
+
+The size [`true-host`](../bench/README.md#a-true-host) has all three: a fifth of the core, as the fleet's tunnel took, 3,000 reads, and a new zone each minute. It changes nothing in the product and reads the kernel's counts, so it can judge a build that has other metrics.
+
+| Need | Option | Verdict |
+|---|---|---|
+| Taking a part of a core | A quota of the control group | It stops the host for the rest of a period, and leaves its caches warm. Not built |
+| | A busy process of ordinary priority | Its share would depend on the niceness of the host's threads. Not built |
+| | **A real-time process that walks 2 MiB** | It took 20-21% of each core |
+| Capping reads | **The control group's throttle** | Direct reads of 4 KiB fell from 5,800 a second to 2,750 |
+| Waves of 300 hosts | **Ten times the `wave_gap`** | The gap grows with the square root of the hosts, so a wide wave has the fleet's 22 ms |
+| Replies of 300 hosts | A hundredth of `call_bytes`, which gives a host its true allowance | We expected shorter replies. On 20 M rows a host sent 1,216 bytes for a top in place of 1,256, so the allowance is not what bounds them. Dropped |
+| | A setting for the number of hosts that a plan claims | Not built. A host would still have a third of each merchant's rows |
+
+**So the gate does not show what tops cost across 300 hosts, nor the tail of waiting for the slowest of them.** Its report says that replies are those of three.
