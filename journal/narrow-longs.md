@@ -37,7 +37,11 @@ Right programs wrap a `size_t` too, and the handler sees only 32 bits of each op
 | `i-- > 0`, `size() - 1` | A difference is not checked | It wraps on every machine. Where it becomes an `int64_t`, 64 bits give -1 and 32 give 4,294,967,295, so `build` refuses that |
 | `s.rfind('/') + 1` | The greatest value plus 1 passes | A total that stands at exactly 4,294,967,295 and gains exactly 1 looks the same |
 | `v[i + step]` | A second operand within 65,536 of 2^32 passes | It is a negative number. A true one of that size looks the same |
+| `(i - 1 + n) % n`, `at + dy * width` | An operand passes that went below zero on the same line | At first these ended the call. No rule on the operands alone can pass them, as a total that outgrows 32 bits has the same ones |
 | `h * 31 + x` in a hash of the service's own | The call ends, and says to use `uint32_t` | Nothing tells it from a total. The library's own hashes are exempt |
+
+The latest size that went below zero, by a difference or by conversion from a negative number, is kept with its line in a global of the module. `row` can write no memory, but globals are put back after each turn.
+The risk service grew by 30 KB for that, and its seven `row` functions kept their numbers of instructions. A negative that is stored, and added to on another line, still ends the call.
 
 Still unseen are those two look-alikes, bits that a shift pushes out, a difference that is kept in a `size_t` and widened later, and the cast of an enum of 64 bits.
 

@@ -59,6 +59,28 @@ struct CheckedConversion {
   fail_at_line(place->file, place->line, what, failure);
 }
 
+// The latest size_t that went below zero: its line, and then its bits. It is a global of the module, since `row` can
+// write no memory. Unless it is volatile, the compiler tries to read half of it, and fails.
+[[maybe_unused]] static volatile std::uint64_t __attribute__((address_space(1))) latest_negative;
+
+[[gnu::always_inline]] inline void note_negative(std::uint32_t line, std::uint32_t size) {
+  latest_negative = std::uint64_t{line} << 32 | size;
+}
+
+// Whether a size that is almost 2^32 stands for a negative number, and is not a total that has grown so far.
+[[gnu::always_inline]] inline bool is_negative(std::uint32_t line, std::uint32_t size) {
+  const std::uint64_t latest = latest_negative;
+  return latest >> 32 == line && size >= static_cast<std::uint32_t>(latest) && size > INT32_MAX;
+}
+
+// As in `int change = after - before`, of wider unsigned numbers.
+[[gnu::always_inline]] inline bool is_negative_that_fits(const CheckedConversion* what, std::uintptr_t from) {
+  Int128 value = static_cast<std::int32_t>(from);
+  if (what->from->bits() == 64) value = *reinterpret_cast<const std::int64_t*>(from);
+  if (what->from->bits() == 128) value = *reinterpret_cast<const Int128*>(from);
+  return value < 0 && value >= -(Int128{1} << (what->to->bits() - 1));
+}
+
 template <Number Whole>
 long checked_long(Whole whole) {
   if (!fits<long>(whole))
@@ -133,24 +155,39 @@ TH_HANDLER(out_of_bounds_abort)(const tallyhost::detail::CheckedPlace* place, st
 // These are also called where unsigned numbers wrap, which is an error only in an unsigned long. They are inlined, so
 // that nothing is left of them for other types. A value of up to 32 bits is given itself, and not by its address.
 #define TH_INLINED_HANDLER(name) extern "C" [[gnu::always_inline, gnu::used]] inline void __ubsan_handle_##name
-#define TH_ADVICE "; a long has 32 bits here. Count in std::int64_t, and compute a hash in std::uint32_t"
+#define TH_ADVICE "; a long has 32 bits here. Count in std::int64_t; in a hash, cast each term to std::uint32_t"
 TH_INLINED_HANDLER(add_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t a, std::uintptr_t b) {
-  // `find() + 1` and `index + step`, with a negative step, wrap on every machine.
+  if (!what->type->is_long()) return;
+  // `find() + 1`, `index + step` with a negative step, and `i - 1 + n` wrap on every machine.
   const bool goes_back = (a == SIZE_MAX && b == 1) || b > SIZE_MAX - UINT16_MAX;
-  if (what->type->is_long() && !goes_back)
+  if (!goes_back && !tallyhost::detail::is_negative(what->place.line, a > b ? a : b))
     tallyhost::detail::fail_at(&what->place, "a sum does not fit a size_t" TH_ADVICE);
 }
-TH_INLINED_HANDLER(mul_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t, std::uintptr_t) {
-  if (what->type->is_long()) tallyhost::detail::fail_at(&what->place, "a product does not fit a size_t" TH_ADVICE);
+TH_INLINED_HANDLER(mul_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t a, std::uintptr_t b) {
+  if (!what->type->is_long()) return;
+  const std::int64_t product = std::int64_t{static_cast<std::int32_t>(a)} * static_cast<std::int32_t>(b);
+  if (!tallyhost::detail::is_negative(what->place.line, a > b ? a : b) || product >= 0 || product < -UINT16_MAX)
+    tallyhost::detail::fail_at(&what->place, "a product does not fit a size_t" TH_ADVICE);
+  tallyhost::detail::note_negative(what->place.line, static_cast<std::uint32_t>(product));
 }
-TH_INLINED_HANDLER(sub_overflow)(const tallyhost::detail::CheckedOperation*, std::uintptr_t, std::uintptr_t) {}
+TH_INLINED_HANDLER(sub_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t a, std::uintptr_t b) {
+  const std::int64_t difference = std::int64_t{a} - std::int64_t{b};
+  if (what->type->is_long()) tallyhost::detail::note_negative(what->place.line, static_cast<std::uint32_t>(difference));
+}
 TH_INLINED_HANDLER(negate_overflow)(const tallyhost::detail::CheckedOperation*, std::uintptr_t) {}
 TH_INLINED_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what, std::uintptr_t from,
-                                        std::uintptr_t) {
-  if (!what->from->is_signed() && !what->to->is_signed() && !what->to->is_long()) return;
+                                        std::uintptr_t to) {
+  const bool makes_size = !what->to->is_signed() && what->to->is_long();
+  if (what->from->bits() <= what->to->bits()) {  // Only the sign has changed.
+    if (makes_size) tallyhost::detail::note_negative(what->place.line, to);
+    return;
+  }
+  if (!what->from->is_signed() && !what->to->is_signed() && !makes_size) return;
+  if (!what->from->is_signed() && what->to->is_signed() && tallyhost::detail::is_negative_that_fits(what, from)) return;
   // Bytes go between char and int with either sign, as in `c = std::toupper(c)`, and lose nothing.
   const auto value = static_cast<std::int32_t>(from);
   if (what->to->bits() == 8 && what->from->bits() == 32 && value >= INT8_MIN && value <= UINT8_MAX) return;
+  if (makes_size) tallyhost::detail::fail_at(&what->place, "a number does not fit a size_t" TH_ADVICE);
   tallyhost::detail::fail_at(&what->place,
                              "a number does not fit the type that it is converted to; a long has 32 bits here");
 }
