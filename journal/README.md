@@ -154,6 +154,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [promise-check-0.6.md](promise-check-0.6.md) | the same for 0.6.0 |
 | [promise-check-0.7.md](promise-check-0.7.md) | the same for 0.7.0 |
 | [promise-check-0.8.md](promise-check-0.8.md) | each promise, and its verdict during the fixes of 0.8.0 |
+| [promise-check-0.9.md](promise-check-0.9.md) | the same for 0.9.0, with swaps, rescues and purges |
 | [weakened-checks.md](weakened-checks.md) | tests and promises that had become weaker, each with its verdict |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |
 | [cost-of-0.4.md](cost-of-0.4.md) | the same for 0.4.0 |

@@ -22,6 +22,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 - Two rest on the user's word: [a reused name](new-log-passes-for-a-grown-one.md), and [an old series from Spark](old-series-from-spark-is-stored-again.md).
 - Two ended because the promise changed: [a reject removes its row](moved-row-vanishes-on-a-later-reject.md), and [one file is corrected in two steps](half-corrected-file-is-counted.md).
+- Three leave a rest: a [`size_t`](library-cuts-numbers-to-a-long.md) still wraps, a proxy can make [an invalid path](proxy-decodes-the-path.md) valid, and a log under [`copytruncate`](copy-of-a-log-undoes-its-last-rows.md) can put an older value back.
 - 50 tests had an expected failure. 38 now pass under their names, with the right result or a refusal. One became a test of its limit. 11 still fail as expected: four for limits, and seven for the refusals, the memory, the disk space and the forgotten archive below.
 
 | Limit | Test of what does hold |
@@ -42,6 +43,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 ## Fixed in part
 
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
+- [The copy of a truncated log undid that log's last rows](copy-of-a-log-undoes-its-last-rows.md)
 - [Once a node is dead, a call with many windows gets `422`](dead-node-puts-windows-over-memory.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
@@ -153,7 +155,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [A renamed table cannot be copied again after `--end`](copy-again-refused-after-end-and-rename.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
-- [The copy of a truncated log undid that log's last rows](copy-of-a-log-undoes-its-last-rows.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
 - [A truncated log loses its opening if its copy takes the name of another quiet log](copy-under-a-quiet-logs-name.md)

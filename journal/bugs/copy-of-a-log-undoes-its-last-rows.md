@@ -1,6 +1,6 @@
 # The copy of a truncated log undid that log's last rows
 
-**Status:** Fixed in 0.9.0: the follower of a folder refuses a file that is older than loaded rows which it can no longer compare.
+**Status:** Fixed in part in 0.9.0: the follower of a folder refuses a file that is older than loaded rows which it can no longer compare.
 
 **Found by:** a tester, before the release.
 
