@@ -70,8 +70,13 @@ class LeaderReads {
 
   struct Attempt {
     Duration patience;
-    bool turned_away = false;  // The last that was heard is that the leader had no place.
+    std::optional<Error> refusal;  // The leader's, if that is the last that was heard.
   };
+
+  static std::optional<Error> refusal_in(const Result<Reply>& reply) {
+    if (reply || (reply.error().reason != "overloaded" && reply.error().reason != "table_copying")) return std::nullopt;
+    return reply.error();
+  }
 
   static auto no_leader(const Request& request) {
     return fail(Code::unavailable, "no_leader", "no leader of partition {} answered in time", request.partition());
@@ -84,7 +89,7 @@ class LeaderReads {
   void send(Request request, Instant deadline, Attempt attempt, Done<Reply> done) {
     const GroupId group = group_of(request.partition());
     const Instant asked = env_.loop.now();
-    if (asked >= deadline) return done(attempt.turned_away ? too_many(request) : no_leader(request));
+    if (asked >= deadline) return done(attempt.refusal ? std::unexpected(*attempt.refusal) : no_leader(request));
     cluster_.router().ask_leader(
         group, request, std::min(deadline - asked, attempt.patience),
         Done<Reply>([=, this, done = std::move(done)](Result<Reply> reply) mutable {
@@ -94,7 +99,7 @@ class LeaderReads {
           if (reply) cluster_.router().learn(group, reply->leader);
           cluster_.router().doubt(group);
           if (env_.loop.now() - asked >= attempt.patience) attempt.patience *= 2;
-          if (env_.loop.now() < deadline) attempt.turned_away = !reply && reply.error().reason == "overloaded";
+          if (env_.loop.now() < deadline) attempt.refusal = refusal_in(reply);
           env_.loop.start_timer(kRetryGap, [=, this, request = std::move(request), done = std::move(done)]() mutable {
             send(std::move(request), deadline, attempt, std::move(done));
           });
