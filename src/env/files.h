@@ -18,6 +18,8 @@ class File {
   virtual Result<std::uint64_t> size() const = 0;
   // Fills `out`, or fails with Code::corrupt if the file ends first.
   virtual Result<> read(std::uint64_t offset, std::span<char> out) const = 0;
+  // Never waits for the disk, but may start it. False unless it filled `out`; read() then gives the bytes or the cause.
+  virtual bool read_cached(std::uint64_t /*offset*/, std::span<char> /*out*/) const { return false; }
   virtual Result<> write(std::uint64_t offset, std::string_view bytes) = 0;
   virtual Result<> truncate(std::uint64_t size_bytes) = 0;
   // Makes the content durable, though not the name. After a failure, what was unsynced may be lost for good.

@@ -1,3 +1,5 @@
+#include <atomic>
+
 #include "fake/disk.h"
 
 namespace th::fake {
@@ -39,6 +41,10 @@ class DiskFile final : public File {
     return {};
   }
 
+  bool read_cached(std::uint64_t offset, std::span<char> out) const override {
+    return ++cached_reads_ % kReadsForAMiss != 0 && read(offset, out);
+  }
+
   Result<> write(std::uint64_t offset, std::string_view bytes) override {
     TH_TRY(allow_change());
     const std::uint64_t size_bytes = inode_->content().size();
@@ -67,6 +73,8 @@ class DiskFile final : public File {
   }
 
  private:
+  static constexpr std::uint32_t kReadsForAMiss = 13;
+
   Result<> allow_change() const {
     if (!writable_) return fail(Code::io, "read_only", "{} is open for reading only", path_);
     if (!may_change_()) return process_ended();
@@ -78,6 +86,7 @@ class DiskFile final : public File {
   std::string path_;
   std::shared_ptr<Inode> inode_;
   bool writable_;
+  mutable std::atomic<std::uint32_t> cached_reads_ = 0;
 };
 
 class DiskFiles final : public FileSystem {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -18,6 +19,8 @@ namespace fs = std::filesystem;
 // A free inode stands for this much room, so the default reserve keeps 256 of them and `status` warns at 1,280.
 constexpr std::uint64_t kBytesForAnInode = 1_MiB;
 constexpr int kMostRemovals = 100;
+// Linux cuts each hint to the disk's read-ahead or its largest request, which on many disks is no more than this.
+constexpr std::uint64_t kReadAheadBytes = 128_KiB;
 
 class PosixFile final : public File {
  public:
@@ -47,6 +50,11 @@ class PosixFile final : public File {
     return {};
   }
 
+  bool read_cached(std::uint64_t offset, std::span<char> out) const override {
+    const iovec whole{out.data(), out.size()};
+    return preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out);
+  }
+
   Result<> write(std::uint64_t offset, std::string_view bytes) override {
     while (!bytes.empty()) {
       const ssize_t count =
@@ -73,7 +81,10 @@ class PosixFile final : public File {
   }
 
   void will_read(std::uint64_t offset, std::uint64_t size_bytes) const override {
-    posix_fadvise(descriptor_.get(), static_cast<off_t>(offset), static_cast<off_t>(size_bytes), POSIX_FADV_WILLNEED);
+    for (std::uint64_t done = 0; done < size_bytes; done += kReadAheadBytes) {
+      posix_fadvise(descriptor_.get(), static_cast<off_t>(offset + done),
+                    static_cast<off_t>(std::min(size_bytes - done, kReadAheadBytes)), POSIX_FADV_WILLNEED);
+    }
   }
 
   void forget_pages() const override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
