@@ -49,3 +49,6 @@ Still unseen are those two look-alikes, bits that a shift pushes out, a differen
 
 The first query compared types by name, and missed `const int64_t n = v.size() - 3`, where the conversion's own type is `const`. A script with a mistake makes `clang-query` print nothing, so `build` takes only
 "0 matches" for a pass.
+
+Equal counts of instructions in `row` were taken to show that the global costs nothing. But the straight loop tests after each row that no global has changed, and did so for one of eight bytes by `memcmp`.
+That call took the vectors from every `row` function of every module, until the test became a plain comparison.

@@ -97,10 +97,15 @@ TH_ALWAYS_INLINE void th_pass_unread_rows(w2c_g* instance, struct ThTurns* all) 
 
 #define TH_FREEZE_GLOBAL(name) const __typeof__(instance->name) frozen_##name = instance->name;
 #define TH_RESTORE_GLOBAL(name) instance->name = frozen_##name;
-// By its bytes, since the two zeros of a float are equal. Only the test of four, as of the stack pointer, folds away.
-#define TH_OR_HAS_CHANGED(name)                                                               \
-  || (sizeof frozen_##name == 4 ? *(const u32*)&instance->name != *(const u32*)&frozen_##name \
-                                : memcmp(&instance->name, &frozen_##name, sizeof frozen_##name) != 0)
+#define TH_OR_HAS_CHANGED(name) || th_differ(&instance->name, &frozen_##name, sizeof frozen_##name)
+
+// By their bytes, since the two zeros of a float are equal. A call of memcmp() does not fold away, so it would keep
+// every loop of a module from taking vectors. The SDK sets globals of four and of eight bytes.
+TH_ALWAYS_INLINE bool th_differ(const void* one, const void* other, u64 size) {
+  if (size == 4) return *(const u32*)one != *(const u32*)other;
+  if (size == 8) return *(const u64*)one != *(const u64*)other;
+  return memcmp(one, other, size) != 0;
+}
 
 #define TH_BEGIN_LOOP                                                                         \
   struct ThTurns* const all = TH_CONTROL_OF(instance)->turns;                                 \
