@@ -9,14 +9,14 @@ namespace th {
 
 // Where a partition's partial came from: from slices, or from all its rows for one of these reasons. Stored in
 // receipts.
-enum class Served : std::uint8_t { unknown, slices, shape, keys, index, off, first_call, too_costly, failed };
+enum class Served : std::uint8_t { unknown, slices, shape, keys, index, off, first_call, too_costly, failed, sums };
 
 struct ServedText {
   std::string_view name;
   std::string_view meaning;
 };
 
-inline constexpr std::array<ServedText, 9> kServedTexts{{
+inline constexpr std::array<ServedText, 10> kServedTexts{{
     {"unknown", "an earlier release did not record how"},
     {"slices", "from slices, and the rows that those lack"},
     {"shape", "no reuse, as the stage is not a `row` of one table"},
@@ -26,6 +26,7 @@ inline constexpr std::array<ServedText, 9> kServedTexts{{
     {"first_call", "no reuse, as this is the first such call and its window is small"},
     {"too_costly", "no reuse, as the slices of such calls lately took too much memory or time"},
     {"failed", "no reuse, as making slices met a cap or an error"},
+    {"sums", "from stored sums, and the rows that those lack"},
 }};
 
 constexpr std::string_view name_of(Served served) {

@@ -39,6 +39,14 @@ void FlatColumn::grow_to(std::size_t cells) {
   if (merge_ != abi::Merge::sum) has_value_.resize(cells);
 }
 
+void FlatColumn::clear_values() {
+  const std::size_t cells = lows_.size();
+  lows_.clear();
+  carries_.clear();
+  has_value_.clear();
+  grow_to(cells);
+}
+
 [[gnu::cold]] void FlatColumn::carry(std::size_t cell, std::int64_t value) {
   carries_.resize(lows_.size());
   carries_[cell] += value < 0 ? -1 : 1;

@@ -31,6 +31,7 @@ class FlatColumn {
   abi::Merge merge() const { return merge_; }
   // New cells have no value yet.
   void grow_to(std::size_t cells);
+  void clear_values();
 
   // Each merges values into cells that exist.
   void add(std::span<const std::uint32_t> cells, std::span<const std::int64_t> values);

@@ -190,6 +190,11 @@ bool FlatTally::list_cells(std::size_t measure, std::vector<Cell>& cells) const 
   return true;
 }
 
+FlatTally::Cell FlatTally::sparse_cell(std::size_t measure, std::uint32_t cell) const {
+  const std::int64_t pair = measures_[measure].pairs->integer(cell);
+  return {.number = number_in(pair), .index = index_in(pair)};
+}
+
 Footprint FlatTally::least_footprint() const {
   return {size(), size() * (Footprint::kKeyBytes + Footprint::kValueBytes * measures_.size()) + keys_.key_bytes()};
 }

@@ -39,6 +39,14 @@ class FlatTally {
   void add_located(const abi::TallyView& tally);
   bool subtract_located(const abi::TallyView& tally);
 
+  // Between batches. It takes the key in if it is new.
+  template <class Key>
+  std::uint32_t number_of(Key key) {
+    return keys_.insert(key);
+  }
+  // Between batches, takes the values out of a measure's cells, which keep their numbers.
+  void clear_values(std::size_t measure) { measures_[measure].cells.clear_values(); }
+
   const KeySet& keys() const { return keys_; }
   const FlatColumn& cells(std::size_t measure) const { return measures_[measure].cells; }
 
@@ -66,6 +74,8 @@ class FlatTally {
   };
   // Those of one measure that have a value. False if a sum has passed 64 bits.
   bool list_cells(std::size_t measure, std::vector<Cell>& cells) const;
+  // What a cell of a sparse measure stands for, without its value.
+  Cell sparse_cell(std::size_t measure, std::uint32_t cell) const;
 
  private:
   struct Measure {

@@ -52,7 +52,7 @@ bool enter_pairs(FlatTally& tally, const Emitted& emitted, std::size_t position)
 }
 
 Adder::Tally::Tally(const abi::TallyLayout& layout, abi::Rank rank, bool counts)
-    : header{layout.name, layout.key_kind, rank.keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, rank.keep},
+    : header(header_of(layout, rank)),
       measures(layout.columns.size()),
       counted(counts && !layout.scalar),
       flat(counted ? FlatTally(with_count(layout)) : FlatTally(layout)) {

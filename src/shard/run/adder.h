@@ -14,6 +14,11 @@ bool enter_pairs(FlatTally& tally, const Emitted& emitted, std::size_t position)
 // Counts the batch's entries in a measure of the tally, but for the first few, which the last batch had too.
 void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated);
 
+// That of a tally in a partial, under a plan's rank.
+inline abi::TallyHeader header_of(const abi::TallyLayout& layout, abi::Rank rank) {
+  return {layout.name, layout.key_kind, rank.keep == abi::kKeepAll ? abi::Ranking::none : layout.ranking, rank.keep};
+}
+
 // Adds up what a `row` or `key` function emits into its partial, exactly and within the caps. Sketches and sums of
 // doubles arrive as integers by index, so it knows only sums, minimums and maximums. One thread.
 class Adder final : public EmitSink {
