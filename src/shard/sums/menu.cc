@@ -1,0 +1,87 @@
+#include "shard/sums/menu.h"
+
+#include "base/codec.h"
+#include "partial/tallies.h"
+#include "rows/column/predicate.h"
+
+namespace th::sums {
+namespace {
+
+Result<Digest> function_of(const Program& program, const Job& job, Duration time_left) {
+  Bytes name = encode(TH_TRY(program.row_digest(job.stage, job.args, {job.budget, time_left})));
+  name += encode(job.inputs[0].table) + encode(job.inputs[0].columns);
+  for (std::size_t tally = 0; tally < program.manifest().stages[job.stage].tallies.size(); ++tally)
+    name += rank_at(job.ranks, tally).keep <= kLongestTop ? 't' : 'w';
+  return sha256(name);
+}
+
+auto unknown_column() { return fail(Code::unavailable, "table_pending", "the partition lacks a column"); }
+
+}  // namespace
+
+Result<Subject> subject_of(const Program& program, const Job& job, const rows::Shape& shape, Duration time_left) {
+  const ScanSpec& input = job.inputs[0];
+  if (!std::ranges::all_of(input.columns, [&](ColumnId id) { return shape.position_of(id).has_value(); }))
+    return unknown_column();
+  Subject subject;
+  for (const BoundFilter& filter : input.filters) {
+    const auto position = shape.position_of(filter.column);
+    if (!position) return unknown_column();
+    TH_TRY(check_filter(shape.schema.columns[*position], filter.compare, filter.values));
+    const auto range = position == shape.order
+                           ? rows::Predicate(shape, *position, filter.compare, filter.values).range()
+                           : std::nullopt;
+    range ? void(subject.window = subject.window & *range) : subject.filters.push_back(filter);
+  }
+  subject.key = {TH_TRY(function_of(program, job, time_left)), sha256(encode(subject.filters))};
+  return subject;
+}
+
+Result<SumsKey> key_of(const Program& program, const Job& job, Duration time_left) {
+  return SumsKey{TH_TRY(function_of(program, job, time_left)), sha256(encode(job.inputs[0].filters))};
+}
+
+bool ranks_more(const Job& job, const Job& other) {
+  for (std::size_t tally = 0; tally < job.ranks.size(); ++tally) {
+    const std::uint32_t keep = job.ranks[tally].keep;
+    if (keep <= kLongestTop && keep > rank_at(other.ranks, tally).keep) return true;
+  }
+  return false;
+}
+
+MenuItem item_for(const Job& job, const Subject& subject) {
+  return {.key = subject.key,
+          .job = {.native = job.native,
+                  .flow = job.flow,
+                  .stage = job.stage,
+                  .args = job.args,
+                  .inputs = {{job.inputs[0].table, job.inputs[0].columns, subject.filters}},
+                  .budget = job.budget,
+                  .ranks = job.ranks,
+                  .partitions = job.partitions}};
+}
+
+Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watched)
+    : items_(std::move(items)), watched_(std::move(watched)) {
+  for (const Item& item : items_) {
+    by_key_.emplace(item->key, item);
+    hashes_.push_back(checksum(encode(*item)));
+  }
+  for (const Keys& keys : watched_) {
+    by_function_.emplace(keys->function, keys);
+    hashes_.push_back(checksum(encode(*keys)));
+  }
+  edition_ = {number, hashes_.empty() ? 0 : checksum(encode(hashes_))};
+}
+
+Menu::Keys Menu::watched_by(const Digest& function) const {
+  const auto found = by_function_.find(function);
+  return found != by_function_.end() ? found->second : nullptr;
+}
+
+Menu::Item Menu::find(const SumsKey& key) const {
+  const auto found = by_key_.find(key);
+  return found != by_key_.end() ? found->second : nullptr;
+}
+
+}  // namespace th::sums

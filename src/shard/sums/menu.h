@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+
+#include "rows/column/packed.h"
+#include "rows/column/shape.h"
+#include "sandbox/program.h"
+#include "shard/run/protocol.h"
+
+// Which functions and filters have stored sums. A wrong or old menu costs time, and never an answer.
+namespace th::sums {
+
+// A tally of which the reducer wants no more keys than this is a *top*. Any other is whole.
+inline constexpr std::uint32_t kLongestTop = 1024;
+
+// Names all that decides what a table's rows add up to. It is the same on every node, and through a deploy that leaves
+// the function as it was.
+struct SumsKey {
+  Digest function{};  // Of the row digest, the ids of the table and of its columns, and which tallies are tops.
+  Digest filters{};   // Of those beside the window.
+
+  auto operator<=>(const SumsKey&) const = default;
+  template <class Hasher>
+  friend Hasher AbslHashValue(Hasher hasher, const SumsKey& key) {
+    return Hasher::combine(std::move(hasher), key.function, key.filters);
+  }
+};
+
+// A job that can_reuse(), taken apart.
+struct Subject {
+  SumsKey key;
+  std::vector<BoundFilter> filters;  // Beside the window.
+  rows::Range window = rows::Range::all();
+};
+
+// It may run the guest, so it belongs on a worker. After an error, a scan tells what is wrong.
+Result<Subject> subject_of(const Program& program, const Job& job, const rows::Shape& shape, Duration time_left);
+// The same for a job that has no window.
+Result<SumsKey> key_of(const Program& program, const Job& job, Duration time_left);
+
+// One function with one set of filters, and all that it takes to make its sums. Sent between nodes, and stored.
+struct MenuItem {
+  SumsKey key;
+  // Without a window. Its ranks are the longest that keep being asked for, and its flow tells whose share of the menu
+  // it takes.
+  Job job;
+  Epoch asked;  // It was asked for after this. No node stores it unless that is after the last purge.
+
+  TableId table() const { return job.inputs[0].table; }
+  PrincipalId principal() const { return principal_of(job.flow); }
+};
+
+// Whether a top of the first keeps more keys than that of the second. Both have one key.
+bool ranks_more(const Job& job, const Job& other);
+
+// The item that would serve the job.
+MenuItem item_for(const Job& job, const Subject& subject);
+
+// The keys that have exact sums in the tops of one function, under all its filters. Sent between nodes, and stored.
+struct Watched {
+  Digest function{};
+  Bytes lists;
+  Epoch audited;  // Its keys had rows after this. No node stores it unless that is after the last purge.
+};
+
+// One edition of the menu. Immutable, and safe from any thread.
+class Menu {
+ public:
+  // Each is the same pointer in later editions, until it changes.
+  using Item = std::shared_ptr<const MenuItem>;
+  using Keys = std::shared_ptr<const Watched>;
+
+  // A later one is higher.
+  struct Edition {
+    std::uint64_t number = 0;
+    std::uint64_t hash = 0;  // Of the content.
+    auto operator<=>(const Edition&) const = default;
+  };
+
+  Menu() = default;
+  Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watched);
+
+  Edition edition() const { return edition_; }
+  // The principals take turns, each with its most useful first. A disk that lacks room for all goes by this order.
+  const std::vector<Item>& items() const { return items_; }
+  const std::vector<Keys>& watched() const { return watched_; }
+  // Of the encodings of those two, in turn.
+  const std::vector<std::uint64_t>& hashes() const { return hashes_; }
+  // Both are null if it is not on the menu.
+  Item find(const SumsKey& key) const;
+  Keys watched_by(const Digest& function) const;
+
+ private:
+  Edition edition_;
+  std::vector<Item> items_;
+  std::vector<Keys> watched_;
+  std::vector<std::uint64_t> hashes_;
+  absl::flat_hash_map<SumsKey, Item> by_key_;
+  absl::flat_hash_map<Digest, Keys> by_function_;
+};
+
+}  // namespace th::sums

@@ -1,0 +1,204 @@
+#include "shard/sums/menu_planner.h"
+
+#include <cmath>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "query/query.h"
+
+namespace th::sums {
+namespace {
+
+// Functions that share this many sets of filters are *kin*: those are probably asked from one form.
+constexpr int kSharedByKin = 3;
+constexpr double kWorthToDisplace = 2;
+constexpr Duration kBetweenRankings = 1min;
+
+bool is_live(const Catalog& catalog, const Digest& native) {
+  return query::is_query(native) || std::ranges::any_of(catalog.services, [&](const auto& service) {
+           return !service.second.versions.empty() && service.second.versions.back().native == native;
+         });
+}
+
+// Goes up by one for each factor of eight.
+int rank_of(double worth) { return std::ilogb(worth / kWorthWanting + 1) / 3; }
+
+}  // namespace
+
+MenuPlanner::MenuPlanner(Bounds bounds, const Menu& menu, Instant now)
+    : bounds_(bounds), tidied_at_(now), ranked_at_(now) {
+  for (const Menu::Item& item : menu.items()) {
+    const std::size_t size_bytes = encode(*item).size();
+    size_bytes_ += size_bytes;
+    seats_[item->key] = {item, size_bytes, ++last_serial_, kWorthOfATable, 0, now, now};
+  }
+  for (const Menu::Keys& keys : menu.watched()) {
+    size_bytes_ += keys->lists.size();
+    watched_[keys->function] = keys;
+  }
+}
+
+void MenuPlanner::take(std::vector<Use> uses, Epoch since, std::size_t hosts, Instant now) {
+  for (Use& use : uses) {
+    if (use.wanted && (use.wanted->key != use.key || use.wanted->job.inputs.size() != 1)) continue;
+    const auto found = seats_.find(use.key);
+    if (found == seats_.end()) {
+      if (use.wanted) take_unlisted(std::move(use), since, now);
+      continue;
+    }
+    Seat& seat = found->second;
+    if (use.wanted) amend(seat, use.wanted->job);
+    if (use.wanted && use.wanted->asked) continue;
+    seat.worth += static_cast<double>(use.worth) / static_cast<double>(hosts);
+    seat.used_at = now;
+    if (seat.item->asked > purged_ || since <= purged_) continue;
+    TH_PROBE("menu.renewed");
+    MenuItem renewed = *seat.item;
+    renewed.asked = since;
+    replace(seat, std::move(renewed));
+  }
+}
+
+void MenuPlanner::take_unlisted(Use use, Epoch since, Instant now) {
+  MenuItem& item = use.wanted.value();
+  // One that is wanted ahead of a deploy or a swap is as old as the item that it follows.
+  const bool is_asked = !item.asked;
+  if (is_asked) item.asked = since;
+  admit(item, static_cast<double>(use.worth), now);
+  if (is_asked && seats_.contains(use.key)) admit_for_kin(item, now);
+  if (!use.follows || !watched_.contains(*use.follows) || watched_.contains(use.key.function)) return;
+  Watched inherited = *watched_.at(*use.follows);
+  inherited.function = use.key.function;
+  set_watched(std::move(inherited));
+}
+
+void MenuPlanner::admit(MenuItem item, double worth, Instant now) {
+  if (seats_.contains(item.key) || !make_room(item.principal(), worth, encode(item).size())) return;
+  Seat& seat = seats_[item.key] = {.serial = ++last_serial_, .worth = worth, .used_at = now, .wanted_at = now};
+  replace(seat, std::move(item));
+}
+
+// One pass then makes the new filter's sums for all of them, before the others are asked. They displace nothing.
+void MenuPlanner::admit_for_kin(const MenuItem& item, Instant now) {
+  std::map<Digest, std::pair<int, Menu::Item>> shared;
+  for (const auto& [key, seat] : seats_) {
+    if (seat.item->principal() != item.principal() || seat.item->table() != item.table() ||
+        !seats_.contains({item.key.function, key.filters})) {
+      continue;
+    }
+    shared[key.function] = {shared[key.function].first + 1, seat.item};
+  }
+  for (const auto& [function, kin] : shared) {
+    if (kin.first < kSharedByKin || function == item.key.function || seats_.size() >= bounds_.items / 2) continue;
+    TH_PROBE("menu.listed_for_kin");
+    MenuItem guess{.key = {function, item.key.filters}, .job = kin.second->job, .asked = item.asked};
+    guess.job.inputs[0].filters = item.job.inputs[0].filters;
+    admit(std::move(guess), 0, now);
+  }
+}
+
+bool MenuPlanner::make_room(PrincipalId principal, double worth, std::size_t size_bytes) {
+  // An item's share of the menu is that of the bound that it takes more of.
+  const auto share_of = [&](std::size_t bytes) { return std::max(bytes, bounds_.size_bytes / bounds_.items); };
+  while (seats_.size() >= bounds_.items || size_bytes_ + size_bytes > bounds_.size_bytes) {
+    std::map<PrincipalId, std::size_t> shares{{principal, share_of(size_bytes)}};
+    for (const auto& [key, seat] : seats_) shares[seat.item->principal()] += share_of(seat.size_bytes);
+    const auto most = std::ranges::max_element(shares, {}, [](const auto& each) { return each.second; });
+    const PrincipalId loser = most->second > shares[principal] ? most->first : principal;
+    const Seat* least = nullptr;
+    for (const auto& [key, seat] : seats_) {
+      if (seat.item->principal() == loser && (least == nullptr || seat.worth < least->worth)) least = &seat;
+    }
+    if (least == nullptr || (loser == principal && worth <= kWorthToDisplace * least->worth)) return false;
+    remove(least->item->key);
+  }
+  return true;
+}
+
+void MenuPlanner::amend(Seat& seat, const Job& wanted) {
+  if (wanted.native != seat.item->job.native) seat.heir = wanted;
+  if (!ranks_more(wanted, seat.item->job)) return;
+  MenuItem longer = *seat.item;
+  longer.job.ranks.resize(std::max(wanted.ranks.size(), longer.job.ranks.size()));
+  for (std::size_t tally = 0; tally < wanted.ranks.size(); ++tally)
+    longer.job.ranks[tally].keep = std::max(longer.job.ranks[tally].keep, wanted.ranks[tally].keep);
+  replace(seat, std::move(longer));
+}
+
+void MenuPlanner::replace(Seat& seat, MenuItem item) {
+  size_bytes_ -= seat.size_bytes;
+  seat.size_bytes = encode(item).size();
+  size_bytes_ += seat.size_bytes;
+  seat.item = std::make_shared<const MenuItem>(std::move(item));
+  changed_ = true;
+}
+
+void MenuPlanner::remove(SumsKey key) {
+  size_bytes_ -= seats_.extract(key).mapped().size_bytes;
+  if (watched_.contains(key.function) && !has_items(key.function))
+    size_bytes_ -= watched_.extract(key.function).mapped()->lists.size();
+  changed_ = true;
+}
+
+bool MenuPlanner::has_items(const Digest& function) const {
+  const auto first = seats_.lower_bound({function});
+  return first != seats_.end() && first->first.function == function;
+}
+
+bool MenuPlanner::set_watched(Watched watched) {
+  const Digest function = watched.function;
+  const Menu::Keys old = watched_.contains(function) ? watched_.at(function) : nullptr;
+  if (old && old->lists == watched.lists && old->audited > purged_) return true;
+  const std::size_t size_bytes = size_bytes_ - (old ? old->lists.size() : 0) + watched.lists.size();
+  if (!has_items(function) || size_bytes > bounds_.size_bytes) return false;
+  size_bytes_ = size_bytes;
+  watched_[function] = std::make_shared<const Watched>(std::move(watched));
+  changed_ = true;
+  return true;
+}
+
+bool MenuPlanner::stays(Seat& seat, const Catalog& catalog, Instant now) {
+  if (now > seat.used_at + bounds_.idle_life || catalog.find_table(seat.item->table()).second == nullptr) return false;
+  if (is_live(catalog, seat.item->job.native)) {
+    seat.wanted_at = Instant::min();
+    return true;
+  }
+  if (!seat.heir || !is_live(catalog, seat.heir->native)) return now < seat.wanted_at + bounds_.deploy_life;
+  MenuItem passed = *seat.item;
+  passed.job.native = seat.heir->native;
+  passed.job.stage = seat.heir->stage;
+  passed.job.args = std::exchange(seat.heir, {})->args;
+  replace(seat, std::move(passed));
+  return true;
+}
+
+void MenuPlanner::tidy(const Catalog& catalog, Instant now) {
+  const double kept =
+      std::exp2(-std::chrono::duration<double>(now - std::exchange(tidied_at_, now)) / kHalfLifeOfWorth);
+  const bool ranks = now >= ranked_at_ + kBetweenRankings;
+  if (ranks) ranked_at_ = now;
+  std::vector<SumsKey> leaving;
+  for (auto& [key, seat] : seats_) {
+    seat.worth *= kept;
+    if (!stays(seat, catalog, now)) leaving.push_back(key);
+    if (ranks && std::exchange(seat.rank, rank_of(seat.worth)) != rank_of(seat.worth)) changed_ = true;
+  }
+  for (const SumsKey& key : leaving) remove(key);
+}
+
+std::optional<Menu> MenuPlanner::take_changes(std::uint64_t number) {
+  if (!std::exchange(changed_, false)) return std::nullopt;
+  std::vector<const Seat*> seats;
+  for (const auto& [key, seat] : seats_) seats.push_back(&seat);
+  std::ranges::sort(seats, {}, [](const Seat* seat) { return std::pair(-seat->rank, seat->serial); });
+  std::map<PrincipalId, std::size_t> counts;
+  std::multimap<std::size_t, Menu::Item> by_turn;
+  for (const Seat* seat : seats) by_turn.emplace(counts[seat->item->principal()]++, seat->item);
+  std::vector<Menu::Item> items;
+  for (auto& [turn, item] : by_turn) items.push_back(std::move(item));
+  std::vector<Menu::Keys> watched;
+  for (const auto& [function, keys] : watched_) watched.push_back(keys);
+  return Menu(number, std::move(items), std::move(watched));
+}
+
+}  // namespace th::sums
