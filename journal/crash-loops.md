@@ -97,3 +97,17 @@ Five nodes now recover in about a second, where before they had not after 90 s.
 
 A name gave only its first address. A seed's name now gives up to 16, in sorted order so that all nodes meet at the same ones, and a
 node's own name moves on to its next address after a failed dial.
+
+## Freed copies of a large write
+
+A body of 60 MB with long strings, sent again after a restart, took the busiest node to 556-835 MiB, on 0.8.0 too, and once to 1,051 on a busy machine. We first looked in the comparison of duplicates, which was innocent.
+The body passes several threads, each with an arena of jemalloc's, and each arena kept its freed copies for ten seconds, since no block was ever treated as oversized.
+
+| Blocks go back at once from | Peak of the busiest node in four runs, MiB |
+|---|---|
+| never | 556, 835, 595, 781 |
+| 32 MiB | 450, 636, 503, 519 |
+| **20 MiB** | 617, 409, 539, 494 |
+| 16 MiB | 455, 514, 417, 427 |
+
+We chose 20 MiB, so that a buffer that has doubled to hold a load's piece of 8 MiB is still reused. The speed of loads was not timed with each.
