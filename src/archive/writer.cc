@@ -295,8 +295,9 @@ void Writer::take(Epoch epoch, Reading reading) {
   const auto cut = std::ranges::find_if(reading.pages, is_cut);
   if (cut != reading.pages.end() ||
       !std::ranges::all_of(head_.lost, [&](Member disk) { return contains(known, disk); })) {
+    // Before a writer's first head, nobody was archiving when the disk was given up, however short that time was.
     break_off(cut != reading.pages.end() ? cut->error().detail : "a disk was declared lost",
-              /*is_planned=*/cut == reading.pages.end());
+              /*is_planned=*/cut == reading.pages.end() && has_stored_head_);
     return store_round({}, std::nullopt, 0us);
   }
 
