@@ -59,7 +59,8 @@ def test_a_client_tries_a_large_body_twice_at_an_overloaded_node(tmp_path: Path,
         def answer(self, status: int, body: object) -> None:
             text = json.dumps(body).encode()
             self.send_response(status)
-            for name, value in {"Content-Length": len(text), "Retry-After": 1, "Tallyhost-Api": 1}.items():
+            headers = {"Content-Length": len(text), "Retry-After": 1, "Tallyhost-Api": 1, "Tallyhost-Level": 3}
+            for name, value in headers.items():
                 self.send_header(name, str(value))
             self.end_headers()
             self.wfile.write(text)
@@ -69,8 +70,9 @@ def test_a_client_tries_a_large_body_twice_at_an_overloaded_node(tmp_path: Path,
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
-            if self.path.endswith("/sources"):
-                self.answer(200, {"encoded": "AQA="})  # Only the mark of a table that has no files to adopt.
+            # Only the mark of a table that has no files to adopt, and its first turn.
+            if encoded := {"sources": "AQA=", "turns": "AQ=="}.get(self.path.rpartition("/")[2]):
+                self.answer(200, {"encoded": encoded})
                 return
             tries.append(self.connection.getsockname()[1])
             refusal = {"status": 503, "code": "unavailable", "reason": "overloaded", "detail": "", "retryable": True}
