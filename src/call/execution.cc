@@ -6,6 +6,7 @@
 #include "catalog/restore.h"
 #include "catalog/staging.h"
 #include "deploy/guest_level.h"
+#include "partial/focus.h"
 #include "partial/tallies.h"
 #include "query/query.h"
 
@@ -241,10 +242,15 @@ void Execution::gather() {
 // those may put a call over a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
   if (error.reason == "table_missing") return start_over_if_swapped(std::move(error));
+  if (gather_ && gather_->next_forecast()) {
+    TH_PROBE("sketches_proved_no_top");
+    set_forecast(plan_, *gather_->next_forecast());
+    return scatter(grouping_);
+  }
   if (!is_too_large(error) || (gather_ && gather_->can_never_fit())) return refuse(std::move(error));
-  if (!plan_.forecast.empty()) {
+  if (Bytes least = withdrawn(plan_.forecast); least != plan_.forecast) {
     TH_PROBE("forecast_withdrawn");
-    set_forecast(plan_, {});
+    set_forecast(plan_, std::move(least));
     return scatter(grouping_);
   }
   const bool replies_are_too_large = scatter_->failed_on_host() ? plan_.is_ranking || scatter_->failed_through_relay()

@@ -47,6 +47,7 @@ void Gather::step(Fn<Result<Combiner::Step>(Work&)> compute) {
 void Gather::on_step(Result<Combiner::Step> step) {
   if (!step) {
     can_never_fit_ = work_->combiner.can_never_fit();
+    next_forecast_ = work_->combiner.next_forecast();
     return done_(std::unexpected(std::move(step).error()));
   }
   if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(*finished));

@@ -23,6 +23,7 @@ class Gather final : Waves::Asker {
   std::uint64_t network_bytes() const { return network_bytes_; }
   // Once it has failed. See Combiner.
   bool can_never_fit() const { return can_never_fit_; }
+  const std::optional<Bytes>& next_forecast() const { return next_forecast_; }
   // Whether the first replies were within the caps.
   bool took_replies() const { return took_replies_; }
 
@@ -68,6 +69,7 @@ class Gather final : Waves::Asker {
   std::uint64_t most_answer_bytes_ = 0;
   bool took_replies_ = false;
   bool can_never_fit_ = false;
+  std::optional<Bytes> next_forecast_;
 };
 
 }  // namespace th

@@ -11,6 +11,7 @@
 #include "partial/partial.h"
 #include "partial/relabelling.h"
 #include "partial/roll_call.h"
+#include "partial/sketch_proof.h"
 #include "partial/top_k.h"
 
 namespace th {
@@ -51,6 +52,8 @@ struct Combiner::State {
   using Taker = std::function<Result<>(std::string_view)>;
 
   Result<Step> advance();
+  bool sketches_fall_short() const;
+  Result<Step> run_again(const disclosure::Focus& focus);
   Round ask_round();
   Result<Round> ask_probes();
   Result<Step> take_proofs(const Round& round, std::span<const Bytes> answers);
@@ -82,7 +85,23 @@ struct Combiner::State {
   bool slices_have_losers = false;
   bool slices_are_finest = false;  // What each holds then depends on the rows alone.
   bool winners_are_too_large = false;
+  std::optional<Bytes> next_forecast;
 };
+
+// The sum of a tally's sketches is a source that answers no question, so the proof may only name keys that it has told.
+bool Combiner::State::sketches_fall_short() const {
+  return std::ranges::any_of(spanning, [this](const auto& each) {
+    const auto& [position, ranked] = each;
+    if (!intake.sketches().contains(position) || ranked.next == TopK::Next::proved) return false;
+    return ranked.next == TopK::Next::shuffle || !ranked.proof.can_spare(intake.sources());
+  });
+}
+
+Result<Combiner::Step> Combiner::State::run_again(const disclosure::Focus& focus) {
+  TH_ENSURE(!focus_of(forecast).wants_tallies, "no host sends a sketch when whole tallies are wanted");
+  next_forecast = with_focus(forecast, focus);
+  return fail(Code::internal, "top_not_proved", "the hosts' sketches do not prove the top");
+}
 
 Result<Combiner::Step> Combiner::State::take_proofs(const Round& round, std::span<const Bytes> answers) {
   if (size_of(answers) > round.most_bytes) return fall_back(intake.over_the_cap().error());
@@ -131,6 +150,7 @@ Result<Combiner::Step> Combiner::State::advance() {
     ranked.next = ranked.proof.plan(std::min(kRoundBytes, intake.bytes_left() / 4 / spanning.size()),
                                     room_keys / spanning.size());
   }
+  if (sketches_fall_short()) return run_again({.wants_tallies = true});
   takers.clear();
   is_proving = true;
   if (any(TopK::Next::round)) return asked = ask_round();
@@ -298,6 +318,7 @@ Result<Combiner::Step> Combiner::State::take_slices(std::span<const Bytes> answe
 Result<Combiner::Step> Combiner::State::fall_back(Error error) {
   const bool can_cut_finer = std::holds_alternative<Shuffle>(asked) && has_rankings() && !slices_are_finest;
   if (!is_too_large(error) || !(is_proving || can_cut_finer)) return std::unexpected(std::move(error));
+  if (!intake.sketches().empty()) return run_again({.wants_tallies = true});
   // Even a top that is proved holds losers, which take room.
   for (Ranked& ranked : spanning | std::views::values) ranked.next = TopK::Next::shuffle;
   if (is_proving) {
@@ -328,7 +349,7 @@ Result<Combiner::Step> Combiner::State::finish() {
     const TopK& proof = ranked->second.proof;
     TallyRows winners = tally.final_rows(proof.bounds().exact);
     if (sound) sound = proof.check_winners(winners);
-    forecaster.add(position, intake.spanning().at(position), proof, winners);
+    if (!intake.sketches().contains(position)) forecaster.add(position, intake.spanning().at(position), proof, winners);
     return winners;
   });
   TH_TRY(std::move(sound));
@@ -344,7 +365,9 @@ Combiner::~Combiner() = default;
 
 Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies, std::string_view forecast) {
   *state_ = State{Intake(state_->intake.budget()), Bytes(forecast)};
-  TH_TRY(state_->intake.take_replies(replies, forecast));
+  TH_TRY(state_->intake.take_replies(replies));
+  if (const auto focus = TH_TRY(weigh_sketches(state_->intake, forecast))) return state_->run_again(*focus);
+  state_->intake.note_forecast(forecast);
   for (auto& [position, evidence] : state_->intake.spanning()) state_->spanning.emplace(position, TopK(evidence));
   for (const auto& [position, holders] : state_->intake.withheld()) {
     MergedTally& told = state_->intake.merged().tallies()[position];
@@ -368,6 +391,8 @@ bool Combiner::can_never_fit() const {
   return state_->winners_are_too_large ||
          std::ranges::any_of(state_->labelled | std::views::values, &Relabelling::too_large);
 }
+
+const std::optional<Bytes>& Combiner::next_forecast() const { return state_->next_forecast; }
 
 Result<Combiner::Step> Combiner::resume(std::span<const Bytes> answers) {
   if (const auto* round = std::get_if<Round>(&state_->asked)) {

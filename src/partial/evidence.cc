@@ -9,6 +9,7 @@
 namespace th {
 
 Result<> Evidence::learn(std::size_t source, const abi::TallyView& told, const disclosure::Rest& rest) {
+  if (source >= sources_.size()) sources_.resize(source + 1);
   Source& from = sources_[source];
   TallyRows rows = TH_TRY(known_.locate(told));
   if (from.hosts != 0) TH_TRY(check_news(from, told, rows));

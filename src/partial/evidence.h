@@ -44,7 +44,7 @@ class Evidence {
   // `known` is empty, collects what the sources tell, and outlives this object.
   Evidence(MergedTally& known, std::size_t sources) : known_(known), sources_(sources) {}
 
-  // A key that a source tells again counts once.
+  // A key that a source tells again counts once. A source beyond the first ones is added.
   Result<> learn(std::size_t source, const abi::TallyView& told, const disclosure::Rest& rest);
   // Every open source has told these keys, or does not have them.
   void note_looked_up(const abi::TallyView& names);

@@ -27,11 +27,10 @@ Result<> Gaps::learn(std::size_t source, const disclosure::Ask& asked, const abi
   return {};
 }
 
-Int128 Gaps::bar() const {
-  const std::uint32_t keep = known_.header().keep;
-  if (known_.keys().size() < keep) return kBelowAll;
+Int128 bar_of(const MergedTally& known) {
+  if (known.keys().size() < known.header().keep) return kBelowAll;
   Int128 least = kAboveAll;
-  for (const std::uint32_t row : known_.leaders()) least = std::min(least, known_.rank(row));
+  for (const std::uint32_t row : known.leaders()) least = std::min(least, known.rank(row));
   return least;
 }
 

@@ -11,6 +11,9 @@ namespace th {
 // Each source has other partitions, so a key of a local top that comes again is not a value of the partition column.
 Result<> check_keys_are_new(MergedTally& known, const abi::TallyView& told);
 
+// Of a local top: the score of the last known winner, or kBelowAll if there are too few keys.
+Int128 bar_of(const MergedTally& known);
+
 // The sources whose best keys of one local top may be incomplete (see Abridgement) or were too large for a first reply,
 // each with the most that a missing key can score. A gap matters only if that reaches the bar, and one answer closes
 // it.
@@ -26,8 +29,7 @@ class Gaps {
   Result<> learn(std::size_t source, const disclosure::Ask& asked, const abi::TallyView& told,
                  const disclosure::Rest& rest);
 
-  // The score of the last known winner, or kBelowAll if there are too few keys.
-  Int128 bar() const;
+  Int128 bar() const { return bar_of(known_); }
   // Of all the gaps that matter. It has no keys if none does.
   disclosure::Rest rest() const;
   // Adds a question for each source whose gap reaches `threshold`.

@@ -39,15 +39,18 @@ std::unexpected<Error> Intake::over_the_cap() const {
               budget_.call_bytes);
 }
 
-Result<> Intake::take_replies(std::span<const std::string_view> replies, std::string_view forecast) {
+Result<> Intake::take_replies(std::span<const std::string_view> replies) {
   sources_ = replies.size();
   std::vector<abi::TallyView> scratch;
   for (std::size_t source = 0; source < replies.size(); ++source) TH_TRY(take_reply(source, replies[source], scratch));
+  return {};
+}
+
+void Intake::note_forecast(std::string_view forecast) {
   for (auto& [position, evidence] : spanning_) {
     const auto expected = Expected::in(forecast, position, evidence.known().header());
     if (expected) evidence.note_forecast(expected->keys);
   }
-  return {};
 }
 
 Result<> Intake::take_reply(std::size_t source, std::string_view bytes, std::vector<abi::TallyView>& tallies) {
@@ -77,7 +80,13 @@ Result<> Intake::take_reply(std::size_t source, std::string_view bytes, std::vec
   }
   TH_ENSURE(rests_taken == reply.rests.size(), "all that a source holds back belongs to one of its tallies");
   for (const disclosure::Withheld& withheld : reply.withheld) TH_TRY(take_withheld(source, withheld, tallies));
+  for (const disclosure::TopSketch& sketch : *reply.sketches) TH_TRY(take_sketch(sketch, tallies));
   return merged_.check(budget_);
+}
+
+Result<> Intake::take_sketch(const disclosure::TopSketch& sketch, std::span<const abi::TallyView> tallies) {
+  if (sketch.tally >= tallies.size() || !can_sketch(tallies[sketch.tally])) return bad_answer();
+  return sketches_.try_emplace(sketch.tally, tallies[sketch.tally]).first->second.add(sketch);
 }
 
 Result<> Intake::take_withheld(std::size_t source, const disclosure::Withheld& more,

@@ -5,6 +5,7 @@
 #include "partial/evidence.h"
 #include "partial/gaps.h"
 #include "partial/partial.h"
+#include "partial/sketch_sum.h"
 
 namespace th {
 
@@ -19,7 +20,9 @@ class Intake {
   explicit Intake(const abi::Budget& budget) : budget_(budget) {}
 
   // Call once. It charges for the replies.
-  Result<> take_replies(std::span<const std::string_view> replies, std::string_view forecast);
+  Result<> take_replies(std::span<const std::string_view> replies);
+  // Call next, when the evidence has all its sources.
+  void note_forecast(std::string_view forecast);
   Result<> take_answers(const Combiner::Round& round, std::span<const Bytes> answers);
   // Leaves it to the caller to check merged() against the budget.
   Result<> take_answer(const Combiner::Round::Question& question, std::string_view bytes);
@@ -35,10 +38,12 @@ class Intake {
   // By position of the tally.
   std::map<std::uint32_t, Evidence>& spanning() { return spanning_; }
   std::map<std::uint32_t, Gaps>& gaps() { return gaps_; }
+  const std::map<std::uint32_t, SketchSum>& sketches() const { return sketches_; }
   const std::map<std::uint32_t, Holders>& withheld() const { return withheld_; }
 
  private:
   Result<> take_reply(std::size_t source, std::string_view bytes, std::vector<abi::TallyView>& tallies);
+  Result<> take_sketch(const disclosure::TopSketch& sketch, std::span<const abi::TallyView> tallies);
   Result<> take_withheld(std::size_t source, const disclosure::Withheld& more, std::span<const abi::TallyView> tallies);
 
   abi::Budget budget_;
@@ -47,6 +52,7 @@ class Intake {
   MergedTallies merged_;
   std::map<std::uint32_t, Evidence> spanning_;
   std::map<std::uint32_t, Gaps> gaps_;
+  std::map<std::uint32_t, SketchSum> sketches_;
   std::map<std::uint32_t, Holders> withheld_;
 };
 

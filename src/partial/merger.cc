@@ -239,7 +239,8 @@ Result<Bytes> Merger::start(std::span<const std::string_view> replies, std::uint
                             std::string_view forecast) {
   *state_ = State{Intake(state_->intake.budget())};
   Intake& intake = state_->intake;
-  TH_TRY(intake.take_replies(replies, forecast));
+  TH_TRY(intake.take_replies(replies));
+  intake.note_forecast(forecast);
   disclosure::Reply reply;
   std::map<std::uint32_t, Telling> tellings;
   const Bytes told = intake.merged().write([&](std::uint32_t position, const MergedTally& tally) {
@@ -257,6 +258,10 @@ Result<Bytes> Merger::start(std::span<const std::string_view> replies, std::uint
               "each host has named its piece of the labels");
     reply.withheld.push_back(holders.together);
   }
+  std::vector<disclosure::TopSketch> sketches;
+  for (const auto& [position, sum] : intake.sketches()) sum.write(position, sketches);
+  // Its hosts have sent them, so the cluster has reached that level.
+  reply.sketches.set(disclosure::kSketchLevel, std::move(sketches));
   state_->holds_back = !reply.rests.empty() || !reply.withheld.empty();
   reply.partial = told;
   return encode(reply);

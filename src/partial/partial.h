@@ -159,6 +159,9 @@ class Combiner {
   Result<Step> fall_back(Error error);
   // After it has failed for a cap: whether it is known that no other set of replies for the same rows would fit.
   bool can_never_fit() const;
+  // After it has failed: if that is because sketches prove no top, the forecast under which to run the plan again.
+  // That happens at most three times in a row.
+  const std::optional<Bytes>& next_forecast() const;
 
  private:
   struct State;

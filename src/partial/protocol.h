@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/level.h"
 #include "base/result.h"
 #include "tallyhost/abi/messages.h"
 #include "tallyhost/abi/partial.h"
@@ -50,11 +51,41 @@ struct Withheld {
   std::uint64_t piece_bytes = 0;
 };
 
+// The first at which a reply may have a TopSketch, and a forecast a Focus.
+inline constexpr Level kSketchLevel = 3;
+
+// Bounds the keys of a ranked tally that some hosts have from stored sums. They keep nothing, and answer no question.
+// Sketches of one edition add up place by place. See docs/formats/partials.md.
+struct TopSketch {
+  // Of one partition of a local top: the most that a key can score which the reply leaves out.
+  struct Ceiling {
+    std::uint32_t partition = 0;
+    std::uint64_t score = 0;
+    bool operator==(const Ceiling&) const = default;
+  };
+
+  std::uint32_t tally = 0;
+  std::uint32_t hosts = 1;
+  std::vector<Ceiling> ceilings;  // A local top has nothing else, and its best keys are in the reply's partial.
+
+  std::uint64_t edition = 0;       // Of the WatchList.
+  Bytes keys;                      // The watched ones, as in Ask::named. Most hosts leave them out.
+  std::vector<std::int64_t> sums;  // Of the watched keys, one column after another.
+  // For each bucket, the positive scores of the other keys. See cell_loops.h.
+  std::uint32_t shift = 0;
+  Bytes buckets;
+  Bytes opened;            // Under an Opening: a partial with one tally, of all keys in those buckets.
+  bool overflows = false;  // A relay's sum has passed 64 bits, so the sketch says nothing.
+
+  bool operator==(const TopSketch&) const = default;
+};
+
 // A host's first reply holds every tally. An answer to a question holds those asked about, in that order.
 struct Reply {
   std::string_view partial;
   std::vector<Rest> rests;
   std::vector<Withheld> withheld;
+  Since<kSketchLevel, std::vector<TopSketch>> sketches;
 };
 
 // Asks for more of one tally: some keys by name, and all above a threshold or the best of them if those are too many.
@@ -146,8 +177,28 @@ struct Lead {
   std::uint32_t percent = 0;  // Of the bar, what the hosts' thresholds are to come to. Lower is deeper.
 };
 
+// Where the sketches of one tally failed to rule out a winner, so that hosts are to read the rows.
+struct Opening {
+  std::uint32_t tally = 0;
+  std::uint32_t bucket_bits = 0;
+  std::vector<std::uint32_t> buckets;     // Of a spanning top. They ascend.
+  std::vector<std::uint32_t> partitions;  // Of a local one. They ascend.
+
+  bool operator==(const Opening&) const = default;
+};
+
+// What a plan that runs again asks of sketches, after those of the last run have proved no top.
+struct Focus {
+  bool wants_keys = false;  // Every sketch names its watched keys.
+  std::vector<Opening> openings;
+  bool wants_tallies = false;  // No host sends a sketch.
+
+  bool operator==(const Focus&) const = default;
+};
+
 struct Forecast {
   std::vector<Lead> leads;
+  Since<kSketchLevel, Focus> focus;
 };
 
 }  // namespace th::disclosure

@@ -70,6 +70,16 @@ std::optional<disclosure::Ask> TopK::ask(std::size_t source) const {
   return evidence_.ask(source, bounds_, threshold_, allowed_new_keys_, named_);
 }
 
+bool TopK::can_spare(std::size_t source) const {
+  const Evidence::Source& spared = evidence_.sources()[source];
+  const KeySet& keys = evidence_.known().keys();
+  std::vector<bool> told(keys.size());
+  for (const std::uint32_t row : spared.told) told[row] = true;
+  const auto names = read_key_list(named_, keys.kind());
+  return bounds_.open_hosts > spared.hosts && names &&
+         std::ranges::all_of(keys.find(*names).numbers, [&](std::uint32_t row) { return told[row]; });
+}
+
 Result<> TopK::check_winners(const TallyRows& winners) const {
   const MergedTally& known = evidence_.known();
   const bool all_told = bounds_.open_hosts == 0;

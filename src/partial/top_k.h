@@ -25,6 +25,9 @@ class TopK {
   Next plan(std::uint64_t allowance_bytes, std::uint64_t room_keys);
   // After Next::round: the question for one source, if it has anything left to tell. It points into this object.
   std::optional<disclosure::Ask> ask(std::size_t source) const;
+  // After Next::round: whether the round can do without this source. It has told every key that the round names, and
+  // others have keys left.
+  bool can_spare(std::size_t source) const;
   // As of the last plan(). After Next::proved, the winners are the best of its exact keys.
   const Evidence::Bounds& bounds() const { return bounds_; }
 

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "base/result.h"
+#include "tallyhost/abi/partial.h"
+
+// Vector loops over the cells of a top. Each that adds is false if a cell passes 64 bits, and the cells are then junk.
+namespace th {
+
+// `sign` is 1 or -1. There is a value for each cell, of at most 8 bytes.
+bool add_exactly(const abi::Ints& values, int sign, std::span<std::int64_t> cells);
+bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> cells);
+
+// A *floating byte* has four bits of exponent and four of mantissa. With a shift that a whole list shares, it stands
+// for a range of values that is at most a sixteenth wide, or 2^-18 of the list's largest.
+inline constexpr std::uint32_t kMostFloatingShift = 44;
+
+// Appends a byte for each value, and returns their shift. No value is negative.
+std::uint32_t append_floating(std::span<const std::int64_t> values, Bytes& out);
+// Adds the most that each byte can stand for, or subtracts the least. So upper bounds stay upper bounds.
+bool add_floating(std::string_view bytes, std::uint32_t shift, int sign, std::span<std::int64_t> cells);
+
+}  // namespace th

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "sandbox/columns.h"
+#include "shard/sums/top_layout.h"
+
+namespace th::sums {
+
+// What some rows add to the tops of a function: exact sums for the watched keys, and for each bucket the positive
+// scores of the other keys. All of it adds and subtracts in any order. One thread.
+//
+// A `sign` is 1 or -1. After an error, such as a sum beyond 64 bits, the cells are of no use until clear().
+class TopCells {
+ public:
+  // The layout outlives it.
+  explicit TopCells(const TopLayout& layout) : layout_(&layout), cells_(layout.cells()) {}
+
+  // Takes the layout's tallies, and ignores the others.
+  Result<> add(const Emitted& emitted, int sign);
+  Result<> add(const TopCells& other);
+  // The record is untrusted, and anything may follow it.
+  Result<> add(std::string_view record, int sign);
+  void clear();
+
+  // Appends a record. A `fine` one is exact, and any other has its buckets in floating bytes. Not for cells that have
+  // taken such a record: theirs are upper bounds, which cannot be subtracted again.
+  void write(Bytes& out, bool fine) const;
+
+  // See TopLayout::Top.
+  std::span<const std::int64_t> cells() const { return cells_; }
+
+ private:
+  const TopLayout* layout_;
+  std::vector<std::int64_t> cells_;
+  bool is_rounded_ = false;
+};
+
+// Calls `use` with the bytes of each entry's key, in order, for a tally with such keys.
+template <class Use>
+void for_each_text(const Emitted& emitted, std::size_t tally, Use use) {
+  if (emitted.pairs.empty() || emitted.pairs[tally].size() == 0) {
+    for (const std::int64_t code : emitted.keys[tally]) use(emitted.texts[code]);
+    return;
+  }
+  std::string key;
+  for (std::size_t entry = 0; entry < emitted.pairs[tally].size(); ++entry) {
+    key.clear();
+    append_key(key, emitted.pairs[tally], entry, [&](std::int64_t code) { return emitted.texts[code]; });
+    use(std::string_view(key));
+  }
+}
+
+}  // namespace th::sums

@@ -1,0 +1,30 @@
+#include "shard/sums/top_layout.h"
+
+#include "base/codec.h"
+
+namespace th::sums {
+
+Result<std::shared_ptr<const TopLayout>> TopLayout::make(const Edition& edition) {
+  auto layout = std::make_shared<TopLayout>();
+  if (!edition.empty()) layout->edition_ = checksum(encode(edition)) | 1;
+  for (const Listed& listed : edition) {
+    const bool is_in_order = layout->tops_.empty() || layout->tops_.back().tally < listed.tally;
+    const Top& top =
+        layout->tops_.emplace_back(listed.tally, listed.first_measure, listed.measures, listed.is_local, layout->cells_,
+                                   TH_TRY(WatchList::make(listed.keys, listed.bucket_bits)));
+    layout->cells_ = top.cell_of(top.measures);
+    if (!is_in_order || top.measures == 0 || top.measures > abi::kMaxTallyColumns || layout->cells_ > kMostCells)
+      return fail(Code::corrupt, "bad_watch_list", "the lists of watched keys do not fit a record");
+  }
+  return layout;
+}
+
+Result<std::vector<std::shared_ptr<const TopLayout>>> TopLayout::read_all(std::string_view watched) {
+  std::vector<std::shared_ptr<const TopLayout>> layouts;
+  if (watched.empty()) return layouts;
+  const auto editions = TH_TRY(decode<std::vector<Edition>>(watched));
+  for (const Edition& edition : editions) layouts.push_back(TH_TRY(make(edition)));
+  return layouts;
+}
+
+}  // namespace th::sums

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <memory>
+
+#include "partial/watch_list.h"
+
+namespace th::sums {
+
+// One edition of what the records of a function hold for its tops. Immutable, and safe from any thread.
+class TopLayout {
+ public:
+  // As it travels with the menu.
+  struct Listed {
+    std::uint32_t tally = 0;
+    std::uint32_t first_measure = 0;  // Among those of all the stage's tallies.
+    std::uint32_t measures = 1;       // All are dense sums, and the first is the score.
+    bool is_local = false;
+    std::uint32_t bucket_bits = 0;
+    Bytes keys;
+
+    bool operator==(const Listed&) const = default;
+  };
+  using Edition = std::vector<Listed>;  // In order of their tallies. A ranked tally that has no list is summed whole.
+
+  // Its cells are the watched keys' for the first measure, the buckets, and then the watched keys' for each other.
+  struct Top {
+    std::uint32_t tally;
+    std::uint32_t first_measure;
+    std::uint32_t measures;
+    bool is_local;
+    std::size_t first_cell;
+    WatchList list;
+
+    std::size_t cell_of(std::uint32_t measure) const {
+      return first_cell + (measure == 0 ? 0 : std::size_t{measure} * list.size() + list.buckets());
+    }
+    std::size_t first_bucket() const { return first_cell + list.size(); }
+  };
+
+  static constexpr std::size_t kMostCells = 1 << 17;
+
+  static Result<std::shared_ptr<const TopLayout>> make(const Edition& edition);
+  // Of MenuItem::watched, which is an encoded list of editions, newest first. No bytes give none.
+  static Result<std::vector<std::shared_ptr<const TopLayout>>> read_all(std::string_view watched);
+
+  // Zero if it has no top.
+  std::uint64_t edition() const { return edition_; }
+  bool has(std::size_t tally) const { return std::ranges::find(tops_, tally, &Top::tally) != tops_.end(); }
+  std::span<const Top> tops() const { return tops_; }
+  std::size_t cells() const { return cells_; }
+
+ private:
+  std::uint64_t edition_ = 0;
+  std::vector<Top> tops_;
+  std::size_t cells_ = 0;
+};
+
+}  // namespace th::sums
