@@ -19,6 +19,7 @@ struct CallScope {
   abi::Budget budget;
   bool wants_receipt = false;
   bool is_query = false;
+  Since<3, Priority> priority;
 };
 
 // A guest's plan, checked and ready to send.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "base/level.h"
 #include "results/result_store.h"
 
 namespace th {
@@ -40,6 +41,8 @@ struct CallTiming {
   std::uint32_t slowest_partition_us = 0;
   std::uint64_t rows = 0;
   std::uint64_t network_bytes = 0;
+  Since<3, std::uint32_t> cpu_us;    // Of its handler and reducers, and of the busiest host in each plan.
+  Since<3, std::uint32_t> queue_us;  // The longest Report::queue_us.
 };
 
 struct CallOutcome {

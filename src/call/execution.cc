@@ -95,6 +95,7 @@ void Execution::begin(std::string route, std::uint32_t number, const abi::Budget
   scope_.budget = grant_budget(asked, env_.limits);
   scope_.is_query = call.service == query::kService;
   scope_.wants_receipt = call.wants_receipt;
+  scope_.priority = setup_.call.priority;
   run_handler();
 }
 
@@ -161,7 +162,9 @@ void Execution::run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> 
       parts_.guests.note_stopped(scope_.flow, place);
       return run_guest(Scheduler::Place::dear, std::move(same_work), std::move(then));
     }
-    outcome_.timing.work_us += static_cast<std::uint32_t>(handled.took.count());
+    const auto took_us = static_cast<std::uint32_t>(handled.took.count());
+    outcome_.timing.work_us += took_us;
+    outcome_.timing.cpu_us.set(env_.level, *outcome_.timing.cpu_us + took_us);
     then(std::move(handled));
   });
   parts_.guests.submit(scope_.flow, {}, place, [this, dear, work = std::move(work), ran = std::move(ran)]() mutable {
@@ -371,6 +374,7 @@ void Execution::account_for_plan(Duration reducing) {
     const Report& report = *part.report;
     timing.rows += report.rows;
     worked_us = std::max(worked_us, report.worked_us);
+    timing.queue_us.set(env_.level, std::max(*timing.queue_us, *report.queue_us));
     if (report.slowest_us >= timing.slowest_partition_us) {
       timing.slowest_partition = report.slowest;
       timing.slowest_partition_us = report.slowest_us;
@@ -382,6 +386,7 @@ void Execution::account_for_plan(Duration reducing) {
     }
   }
   timing.work_us += worked_us + both_us;
+  timing.cpu_us.set(env_.level, *timing.cpu_us + worked_us + reduce_us);
 }
 
 void Execution::answer(abi::Response response) {

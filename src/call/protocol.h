@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "call/call.h"
+#include "shard/run/protocol.h"
 #include "wire/bus.h"
 
 namespace th {
@@ -15,6 +16,7 @@ struct StartCall {
   CallRequest request;
   std::optional<CallKey> key;
   Forwarding forwarding;  // If it has no key.
+  Since<3, Priority> priority;
 };
 
 // Asks for a stored result with one of its Pieces as the body.

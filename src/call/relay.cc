@@ -33,6 +33,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
       Targets targets = order_.targets.select(std::views::iota(leg_begin(order_.legs, leg), order_.legs[leg].end));
       Order part{{}, order_.time_left_us, order_.sources, order_.job, std::move(targets), {}, order_.witnessed};
+      part.priority = order_.priority;
       report_.relayed_bytes += part.size_bytes();
       legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, std::move(part), *this, leg);
     }

@@ -161,6 +161,7 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     Part& part = parts_.emplace_back(node, targets.partitions, legs);
     Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};
     order.witnessed = !order.legs.empty() && retries_ == 0;
+    order.priority = scope_.priority;
     other_bytes_ += order.size_bytes();
     part.ask = waves_.order(node, std::move(order), *this, tag);
   }

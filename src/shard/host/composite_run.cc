@@ -113,13 +113,14 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   // Passes what `work` returns on a worker to `then` on the loop.
   template <class Work, class Then>
   void on_worker(Scheduler::Place place, Work work, Then then) {
-    owner_.scheduler_.submit(part_.job.flow, {}, place, [self = shared_from_this(), work, then]() mutable {
-      const Instant start = self->loop_.now();
-      auto result = work();
-      self->worked_ += self->loop_.now() - start;
-      Loop& loop = self->loop_;
-      loop.post([self = std::move(self), result = std::move(result), then]() mutable { then(std::move(result)); });
-    });
+    owner_.scheduler_.submit(
+        part_.job.flow, part_.turn(), {}, place, [self = shared_from_this(), work, then]() mutable {
+          const Instant start = self->loop_.now();
+          auto result = work();
+          self->worked_ += self->loop_.now() - start;
+          Loop& loop = self->loop_;
+          loop.post([self = std::move(self), result = std::move(result), then]() mutable { then(std::move(result)); });
+        });
   }
 
   Outcome failure(Error error) const {

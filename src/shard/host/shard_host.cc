@@ -197,6 +197,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .deadline = deadline,
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
                         .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
+  setup.dear = setup.turn().cost > env_.limits.call_wait_target;
   if (is_composite(setup.job)) return composites_.run(std::move(setup), std::move(on_outcome));
   auto done = rehearsal_.watch(setup, comparison_.watch(setup, std::move(on_outcome)));
   runner_.run(std::move(setup), std::move(done));
@@ -217,6 +218,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
   report.worked_us = static_cast<std::uint32_t>(outcome.worked.count());
+  report.queue_us.set(env_.level, static_cast<std::uint32_t>(scheduler_.queueing_delay().count()));
   invocations_.Increment(static_cast<double>(outcome.details.size()));
   rows_.Increment(static_cast<double>(report.rows - outcome.cached_rows));
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());

@@ -22,7 +22,7 @@ constexpr std::uint64_t kDearRows = 4'000'000;
 constexpr std::uint64_t kDearGroupedRows = 262144;
 // Longer than for handlers, as a second start loses the other partitions too, and the scan may have read from disk.
 constexpr Duration kTrialOfAPartition = 3 * Scheduler::kLongTask;
-// A dear order is likely to finish if it has this many times the last one's cost left. In the simulator, 2 cost a host
+// An order is likely to finish if it has this many times its expected cost left. In the simulator, 2 cost a host
 // that was just keeping up a seventh of its answers.
 constexpr double kSlowOrderFactor = 1.5;
 
@@ -284,14 +284,14 @@ void OrderRun::start(Env& env, Scheduler& scheduler, Setup setup, Fn<void(Outcom
   run->slices_ = static_cast<unsigned>(workers);
   const Scheduler::Place place = run->setup_.dear ? Scheduler::Place::dear : Scheduler::Place::back;
   for (std::size_t i = 0; i < workers; ++i) {
-    scheduler.submit(run->setup_.job.flow, expected / workers, place, [run] { run->run_slice(); });
+    scheduler.submit(run->setup_.job.flow, run->setup_.turn(), expected / workers, place, [run] { run->run_slice(); });
   }
 }
 
 void OrderRun::add_worker(Scheduler::Place place, Duration expected) {
   ++slices_;
   if (setup_.dear) place = Scheduler::Place::dear_front;
-  scheduler_.submit(setup_.job.flow, expected, place, [run = shared_from_this()] { run->run_slice(); });
+  scheduler_.submit(setup_.job.flow, setup_.turn(), expected, place, [run = shared_from_this()] { run->run_slice(); });
 }
 
 unsigned OrderRun::spare_workers() const { return setup_.memory_pause == 0us ? scheduler_.idle_workers() : 0; }
@@ -300,15 +300,17 @@ std::size_t OrderRun::shards_left() const {
   return setup_.shards.size() - std::min(setup_.shards.size(), next_shard_.load());
 }
 
-// Every door lets at least one call in, so dear calls can queue here for longer than their deadlines. If each then ran
-// for the little time that it had left, none would finish, and neither would any retry. An order that has used less
-// than a third of its time always runs, since it may be far cheaper than the last.
+// Every door lets at least one call in, so expensive calls can queue here for longer than their deadlines. If each then
+// ran for the little time that it had left, none would finish, and neither would any retry. All hosts go by the cost
+// that the door expects, if it has said. An order that has used less than a third of its time always runs, since it may
+// be far cheaper than those before it.
 bool OrderRun::should_give_way() const {
-  if (!setup_.dear || next_shard_ != 0 || slices_ != 1 || setup_.is_withdrawn()) return false;
+  const Scheduler::Turn turn = setup_.turn();
+  const Duration cost = turn.due ? turn.cost : setup_.dear ? setup_.dear_cost : 0us;
+  if (next_shard_ != 0 || slices_ != 1 || setup_.is_withdrawn()) return false;
   const Instant now = env_.loop.now();
   const Duration left = setup_.deadline - now;
-  return left > 0us && left < kSlowOrderFactor * setup_.dear_cost && left < 2 * (now - queued_) &&
-         scheduler_.has_dear_backlog(setup_.job.flow);
+  return left > 0us && left < kSlowOrderFactor * cost && left < 2 * (now - queued_) && scheduler_.has_backlog();
 }
 
 // An earlier refusal would bring a retry while the other hosts still held this order, and they would then run both.
@@ -322,12 +324,16 @@ void OrderRun::wait_for_deadline() {
 
 void OrderRun::run_slice() {
   if (should_give_way()) return wait_for_deadline();
+  Scheduler::Place place = Scheduler::Place::front;
   if (shards_left() > 0) {
     const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
     Slice slice(*this);
     Result<Partial> partial = slice.scan();
     const std::lock_guard lock(mutex_);
     worked_ += slice.elapsed();
+    // A scan of seconds whose caller has the time goes on where it takes nothing from cheap calls.
+    if (worked_ > env_.limits.call_wait_target && setup_.deadline - env_.loop.now() > env_.limits.default_deadline)
+      place = Scheduler::Place::dear_front;
     spared_rows_ += slice.spared_rows();
     cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
     if (!error_) {
@@ -345,7 +351,7 @@ void OrderRun::run_slice() {
   // Work that outlasts a slice is worth every idle worker.
   if (const std::size_t left = shards_left(); left > 0) {
     for (std::size_t more = std::min<std::size_t>(left, 1 + spare_workers()); more > 0; --more) {
-      add_worker(Scheduler::Place::front, env_.limits.scan_slice);
+      add_worker(place, env_.limits.scan_slice);
     }
   }
   if (--slices_ == 0) finish();

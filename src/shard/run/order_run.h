@@ -20,7 +20,7 @@ namespace th {
 // on the way. One that finds no memory starts again on a single worker, after ever longer pauses, until its deadline.
 // One that passes `cpu_ms` while it reads cold blocks, as on a new leader, starts again and reads them beforehand.
 // One that passes `memory_bytes` where an instance may have taken several partitions starts again plainly.
-// A dear order that has waited too long to be likely to finish gives way to those behind it.
+// An order that has waited too long to be likely to finish gives way to those behind it.
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
   using Shard = Feed::Shard;
@@ -49,6 +49,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::vector<std::uint64_t> spent_us;                 // By shard, in earlier starts.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
+    Scheduler::Turn turn() const { return {order, deadline}; }
   };
 
   struct Outcome {

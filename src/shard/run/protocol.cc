@@ -47,6 +47,7 @@ void Report::count_in(const Report& other) {
   rows += other.rows;
   relayed_bytes += other.size_bytes();
   worked_us = std::max(worked_us, other.worked_us);
+  if (*other.queue_us > *queue_us) queue_us = other.queue_us;
   if (other.slowest_us < slowest_us) return;
   slowest = other.slowest;
   slowest_us = other.slowest_us;

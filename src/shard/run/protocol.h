@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "base/level.h"
 #include "base/served.h"
 #include "replica/known_terms.h"
 #include "rows/column/scan_spec.h"
@@ -23,7 +24,7 @@ using AskId = Id<struct AskTag, std::uint64_t>;
 using KeptId = Id<struct KeptTag, std::uint64_t>;
 // Counts the polls of one run of a coordinator. See call/witnesses.h.
 using PollId = Id<struct PollTag, std::uint64_t>;
-// One principal's calls to one route of one service: the unit of admission and of fair sharing.
+// One principal's calls to one route of one service: the unit by which costs are learnt.
 using FlowId = Id<struct FlowTag, std::uint64_t>;
 
 inline FlowId flow_of(PrincipalId principal, std::string_view service, std::uint32_t route) {
@@ -105,6 +106,15 @@ struct Leg {
 
 inline std::uint32_t leg_begin(std::span<const Leg> legs, std::size_t leg) { return leg == 0 ? 0 : legs[leg - 1].end; }
 
+// A call's place in the one order in which all hosts work. The node that admits the call gives it. It counts from the
+// deadline, which each host knows on its own clock.
+struct Priority {
+  std::int64_t lead_us = 0;   // The call is due this long before its deadline. Zero: it has no place.
+  std::uint32_t cost_us = 0;  // The CPU that calls like it take on their busiest host.
+
+  bool operator==(const Priority&) const = default;
+};
+
 struct Order {
   AskId id;
   std::int64_t time_left_us = 0;
@@ -113,6 +123,7 @@ struct Order {
   Targets targets;
   std::vector<Leg> legs;   // If there are any, the receiver is to relay the order.
   bool witnessed = false;  // Its coordinator counts the majority of the fence, so the host asks no voters.
+  Since<3, Priority> priority;
 
   bool legs_fit() const;
   // About what it takes on the wire.
@@ -186,6 +197,8 @@ struct Report {
   std::uint32_t worked_us = 0;      // By the workers of the host that had the most to do.
   NodeId last_host;                 // From a relay: whom it waited for longest,
   std::uint64_t relayed_bytes = 0;  // and what passed between it and its hosts.
+  // For how long the next cheap order had waited on the host when this one ended. From a relay, the longest.
+  Since<3, std::uint32_t> queue_us;
 
   // Whether it is an error that asking again, perhaps elsewhere, cannot mend.
   bool ends_call() const;

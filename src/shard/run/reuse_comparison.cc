@@ -46,6 +46,7 @@ void ReuseComparison::compare(OrderRun::Setup setup, Disclosure reused) {
   setup.plain = true;
   setup.withdrawn = nullptr;
   setup.job.flow = kComparingFlow;
+  setup.order.priority = {};
   setup.deadline = env_.loop.now() + env_.limits.longest_deadline;
   const auto conclude = [this,
                          stage = setup.program->manifest().stages[setup.job.stage].name](std::optional<bool> same) {

@@ -13,6 +13,10 @@ constexpr PrincipalId kUpkeepPrincipal{UINT32_MAX};
 
 }  // namespace
 
+Scheduler::Turn::Turn(const Order& order, Instant deadline) : cost(order.priority->cost_us) {
+  if (order.priority->lead_us != 0) due = deadline - Duration(order.priority->lead_us);
+}
+
 Scheduler::Scheduler(Env& env, Pool pool)
     : Scheduler(env, pool, env.executor.width(pool),
                 std::unique_ptr<Scheduler>(new Scheduler(env, Pool::spare, env.executor.width(pool), nullptr))) {}
@@ -33,8 +37,17 @@ void Scheduler::note_stopped(FlowId id, Place place) {
 }
 
 void Scheduler::submit(FlowId id, Duration expected, Place place, Task task, unsigned weight) {
+  enqueue(id, place, {std::move(task), expected}, weight);
+}
+
+void Scheduler::submit(FlowId id, Turn turn, Duration expected, Place place, Task task) {
+  const bool is_long = turn.due && std::max(expected, turn.cost) > kLongTask;
+  enqueue(id, place, {std::move(task), expected, turn.due, is_long}, 1);
+}
+
+void Scheduler::enqueue(FlowId id, Place place, Queued queued, unsigned weight) {
   const bool dear = place == Place::dear || place == Place::dear_front;
-  if (dear && dear_) return dear_->submit(id, expected, place, std::move(task), weight);
+  if (dear && dear_) return dear_->enqueue(id, place, std::move(queued), weight);
   {
     const std::lock_guard lock(mutex_);
     const std::pair key(id, dear ? Place::dear : place);
@@ -48,7 +61,10 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task, uns
     const Instant now = env_.loop.now();
     count_busy(now);
     const bool first = place == Place::front || place == Place::dear_front;
-    queue.tasks.insert(first ? queue.tasks.begin() : queue.tasks.end(), {std::move(task), expected});
+    auto at = first && !queued.due ? queue.tasks.begin() : queue.tasks.end();
+    while (queued.due && at != queue.tasks.begin() && std::prev(at)->due > queued.due) --at;
+    queued.since = now;
+    queue.tasks.insert(at, std::move(queued));
     ++queued_;
     if (!hire(now)) return;
   }
@@ -68,20 +84,26 @@ bool Scheduler::has_room(const Queue& queue, Instant now) const {
   unsigned running_long = 0;
   unsigned own_short = 0;
   for (const Running& one : running_) {
-    const bool is_long = one.queue->has_long_tasks() || now - one.since > kLongTask;
+    const bool is_long = one.is_long || one.queue->has_long_tasks() || now - one.since > kLongTask;
     running_long += is_long ? 1 : 0;
     own_short += !is_long && one.queue == &queue ? 1 : 0;
   }
-  if (queue.has_long_tasks()) return running_long < width_;
+  if (queue.next_is_long()) return running_long < width_;
   return (running_.size() - running_long < width_ || own_short == 0) && queue.running <= width_;
 }
 
 Scheduler::Queue* Scheduler::next_queue(Instant now) {
-  Queue* next = nullptr;
+  Queue* first_due = nullptr;
+  Queue* least_served = nullptr;
   for (auto& [key, queue] : queues_) {
-    if (!queue.tasks.empty() && (next == nullptr || queue.served < next->served) && has_room(queue, now)) next = &queue;
+    if (queue.tasks.empty()) continue;
+    const std::optional<Instant> due = queue.tasks.front().due;
+    Queue*& best = due ? first_due : least_served;
+    const bool is_better = best == nullptr || (due ? due < best->tasks.front().due : queue.served < best->served);
+    if (is_better && has_room(queue, now)) best = &queue;
   }
-  return next;
+  if (first_due == nullptr || least_served == nullptr) return first_due != nullptr ? first_due : least_served;
+  return least_served->served < first_due->served ? least_served : first_due;
 }
 
 // Whether to wake a worker. It wakes the next in turn, if tasks are left by then.
@@ -106,7 +128,7 @@ void Scheduler::work() {
     queue->served += queued.expected;
     --queued_;
     ++queue->running;
-    const auto running = running_.insert(running_.end(), {queue, now});
+    const auto running = running_.insert(running_.end(), {queue, now, queued.is_long});
     // The next task must not wait for this one, which may run long.
     const bool relay = hire(now);
     lock.unlock();
@@ -149,11 +171,21 @@ Duration Scheduler::busy() {
   return busy_ + (dear_ ? dear_->busy() : 0us);
 }
 
-bool Scheduler::has_dear_backlog(FlowId id) const {
-  if (dear_) return dear_->has_dear_backlog(id);
+bool Scheduler::has_backlog() const {
+  if (dear_ && dear_->has_backlog()) return true;
   const std::lock_guard lock(mutex_);
-  const auto found = queues_.find({id, Place::dear});
-  return found != queues_.end() && !found->second.tasks.empty();
+  return queued_ > 0;
+}
+
+Duration Scheduler::queueing_delay() const {
+  const std::lock_guard lock(mutex_);
+  const Instant now = env_.loop.now();
+  Instant oldest = now;
+  for (const auto& [key, queue] : queues_) {
+    if (queue.tasks.empty() || !queue.tasks.front().due || queue.next_is_long()) continue;
+    oldest = std::min(oldest, queue.tasks.front().since);
+  }
+  return now - oldest;
 }
 
 unsigned Scheduler::idle_workers() const {

@@ -13,7 +13,11 @@ namespace th {
 // Shares a pool between principals, and each one's share between its flows. Safe from any thread.
 //
 // A flow has two queues: new work, and more of the work that has started. So the later slices of a dear call do not
-// hold up the cheap calls of its route. The queue that has had the least time goes next.
+// hold up the cheap calls of its route.
+//
+// A call needs every host, so hosts that chose apart would waste each other's work. The tasks of calls therefore run in
+// the order of their Turns, which is the same on all hosts. Among other tasks, and between those and the calls, the
+// queue that has had the least time goes next.
 //
 // As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
 // that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
@@ -31,17 +35,29 @@ class Scheduler {
   // A tenth of what calls may wait in all. Outside Place::dear, a guest is stopped after about this much CPU and
   // starts again there.
   static constexpr Duration kLongTask = 20ms;
+  // An order's Priority, on this node's clock.
+  struct Turn {
+    Turn() = default;
+    Turn(const Order& order, Instant deadline);
+
+    std::optional<Instant> due;
+    Duration cost{};
+  };
   // `place`, or Place::dear if all its recent tasks were stopped, so that they do not all start twice.
   Place likely_place(FlowId id, Place place);
   void note_stopped(FlowId id, Place place);
   // `expected` is charged until the task has ended, and need only be rough. The queue now counts as `weight` queues in
   // its principal's share, which stays the same.
   void submit(FlowId id, Duration expected, Place place, Task task, unsigned weight = 1);
+  // For a task of an order.
+  void submit(FlowId id, Turn turn, Duration expected, Place place, Task task);
   // Wakes a spare worker if a running task has turned out to be long.
   void check_waiting();
 
-  // Whether a dear task of the flow waits for a thread.
-  bool has_dear_backlog(FlowId id) const;
+  // Whether any task waits for a thread.
+  bool has_backlog() const;
+  // For how long the short tasks of calls that are next in their queues have waited, at most.
+  Duration queueing_delay() const;
   // How many more tasks could start now without waiting for a core.
   unsigned idle_workers() const;
   // For how long there has been work, running or waiting for a core, summed over the pool's width.
@@ -53,6 +69,9 @@ class Scheduler {
   struct Queued {
     Task task;
     Duration expected;
+    std::optional<Instant> due;
+    bool is_long = false;  // By what is known of its call.
+    Instant since;
   };
   struct Queue {
     PrincipalId principal;
@@ -65,15 +84,18 @@ class Scheduler {
     unsigned diverted = 0;
 
     bool has_long_tasks() const { return long_in_a_row > 1; }
+    bool next_is_long() const { return has_long_tasks() || tasks.front().is_long; }
     bool idle() const { return tasks.empty() && running == 0; }
   };
   struct Running {
     const Queue* queue;
     Instant since;
+    bool is_long;
   };
 
   Scheduler(Env& env, Pool pool, unsigned width, std::unique_ptr<Scheduler> dear);
 
+  void enqueue(FlowId id, Place place, Queued queued, unsigned weight);
   void count_busy(Instant now);
   bool hire(Instant now);
   void work();

@@ -94,14 +94,16 @@ void Slicer::run_plainly(Pending& pending, Served reason) {
 
 void Slicer::submit(std::shared_ptr<Pending> pending) {
   const FlowId flow = pending->order.setup.job.flow;
-  scheduler_.submit(flow, {}, Scheduler::Place::back, [this, shelf = shelf_, pending = std::move(pending)]() mutable {
-    const Setup& setup = pending->order.setup;
-    const bool is_over = setup.is_withdrawn() || shelf->env.loop.now() >= setup.deadline;
-    Attempt result = is_over ? Served::failed : attempt(shelf, pending->order);
-    shelf->env.loop.post([this, pending = std::move(pending), result = std::move(result)]() mutable {
-      conclude(std::move(pending), std::move(result));
-    });
-  });
+  const Scheduler::Turn turn = pending->order.setup.turn();
+  scheduler_.submit(flow, turn, {}, Scheduler::Place::back,
+                    [this, shelf = shelf_, pending = std::move(pending)]() mutable {
+                      const Setup& setup = pending->order.setup;
+                      const bool is_over = setup.is_withdrawn() || shelf->env.loop.now() >= setup.deadline;
+                      Attempt result = is_over ? Served::failed : attempt(shelf, pending->order);
+                      shelf->env.loop.post([this, pending = std::move(pending), result = std::move(result)]() mutable {
+                        conclude(std::move(pending), std::move(result));
+                      });
+                    });
 }
 
 void Slicer::conclude(std::shared_ptr<Pending> pending, Attempt result) {

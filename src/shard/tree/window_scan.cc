@@ -43,7 +43,8 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
   };
 
   void submit(Total& total, Scheduler::Place place) {
-    scheduler_.submit(setup_.job.flow, {}, place, [self = shared_from_this(), &total] { self->take_turn(total); });
+    scheduler_.submit(setup_.job.flow, setup_.turn(), {}, place,
+                      [self = shared_from_this(), &total] { self->take_turn(total); });
   }
 
   void take_turn(Total& total) {
