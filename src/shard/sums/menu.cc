@@ -1,11 +1,16 @@
 #include "shard/sums/menu.h"
 
 #include "base/codec.h"
+#include "base/ensure.h"
 #include "partial/tallies.h"
+#include "query/query.h"
 #include "rows/column/predicate.h"
+#include "shard/run/stage_run.h"
 
 namespace th::sums {
 namespace {
+
+constexpr Duration kTimeForADigest = 1s;
 
 Result<Digest> function_of(const Program& program, const Job& job, Duration time_left) {
   Bytes name = encode(TH_TRY(program.row_digest(job.stage, job.args, {job.budget, time_left})));
@@ -37,8 +42,9 @@ Result<Subject> subject_of(const Program& program, const Job& job, const rows::S
   return subject;
 }
 
-Result<SumsKey> key_of(const Program& program, const Job& job, Duration time_left) {
-  return SumsKey{TH_TRY(function_of(program, job, time_left)), sha256(encode(job.inputs[0].filters))};
+Result<SumsKey> key_of(const Program& program, const Job& job) {
+  TH_ENSURE(can_reuse(program, job), "only a function of rows has stored sums");
+  return SumsKey{TH_TRY(function_of(program, job, kTimeForADigest)), sha256(encode(job.inputs[0].filters))};
 }
 
 bool ranks_more(const Job& job, const Job& other) {
@@ -47,6 +53,16 @@ bool ranks_more(const Job& job, const Job& other) {
     if (keep <= kLongestTop && keep > rank_at(other.ranks, tally).keep) return true;
   }
   return false;
+}
+
+bool MenuItem::has_tops() const {
+  return std::ranges::any_of(job.ranks, [](abi::Rank rank) { return rank.keep <= kLongestTop; });
+}
+
+bool is_live(const Catalog& catalog, const Digest& native) {
+  return query::is_query(native) || std::ranges::any_of(catalog.services, [&](const auto& service) {
+           return !service.second.versions.empty() && service.second.versions.back().native == native;
+         });
 }
 
 MenuItem item_for(const Job& job, const Subject& subject) {
@@ -68,7 +84,7 @@ Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watc
     hashes_.push_back(checksum(encode(*item)));
   }
   for (const Keys& keys : watched_) {
-    by_function_.emplace(keys->function, keys);
+    by_function_.try_emplace(keys->function, keys, TopLayout::read_all(keys->lists).value_or(Layouts()));
     hashes_.push_back(checksum(encode(*keys)));
   }
   edition_ = {number, hashes_.empty() ? 0 : checksum(encode(hashes_))};
@@ -76,7 +92,13 @@ Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watc
 
 Menu::Keys Menu::watched_by(const Digest& function) const {
   const auto found = by_function_.find(function);
-  return found != by_function_.end() ? found->second : nullptr;
+  return found != by_function_.end() ? found->second.first : nullptr;
+}
+
+const Menu::Layouts& Menu::layouts_of(const Digest& function) const {
+  static const Layouts kNone;
+  const auto found = by_function_.find(function);
+  return found != by_function_.end() ? found->second.second : kNone;
 }
 
 Menu::Item Menu::find(const SumsKey& key) const {

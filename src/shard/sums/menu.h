@@ -4,10 +4,12 @@
 
 #include <memory>
 
+#include "catalog/catalog.h"
 #include "rows/column/packed.h"
 #include "rows/column/shape.h"
 #include "sandbox/program.h"
 #include "shard/run/protocol.h"
+#include "shard/sums/top_layout.h"
 
 // Which functions and filters have stored sums. A wrong or old menu costs time, and never an answer.
 namespace th::sums {
@@ -37,8 +39,8 @@ struct Subject {
 
 // It may run the guest, so it belongs on a worker. After an error, a scan tells what is wrong.
 Result<Subject> subject_of(const Program& program, const Job& job, const rows::Shape& shape, Duration time_left);
-// The same for a job that has no window.
-Result<SumsKey> key_of(const Program& program, const Job& job, Duration time_left);
+// The same for a job that has no window, and for which no call waits.
+Result<SumsKey> key_of(const Program& program, const Job& job);
 
 // One function with one set of filters, and all that it takes to make its sums. Sent between nodes, and stored.
 struct MenuItem {
@@ -50,10 +52,14 @@ struct MenuItem {
 
   TableId table() const { return job.inputs[0].table; }
   PrincipalId principal() const { return principal_of(job.flow); }
+  bool has_tops() const;
 };
 
 // Whether a top of the first keeps more keys than that of the second. Both have one key.
 bool ranks_more(const Job& job, const Job& other);
+
+// Whether new calls may run this artifact, or it is a query's function.
+bool is_live(const Catalog& catalog, const Digest& native);
 
 // The item that would serve the job.
 MenuItem item_for(const Job& job, const Subject& subject);
@@ -71,6 +77,7 @@ class Menu {
   // Each is the same pointer in later editions, until it changes.
   using Item = std::shared_ptr<const MenuItem>;
   using Keys = std::shared_ptr<const Watched>;
+  using Layouts = std::vector<std::shared_ptr<const TopLayout>>;
 
   // A later one is higher.
   struct Edition {
@@ -91,6 +98,8 @@ class Menu {
   // Both are null if it is not on the menu.
   Item find(const SumsKey& key) const;
   Keys watched_by(const Digest& function) const;
+  // Those of its watched keys, newest first. None if it has no such keys.
+  const Layouts& layouts_of(const Digest& function) const;
 
  private:
   Edition edition_;
@@ -98,7 +107,7 @@ class Menu {
   std::vector<Keys> watched_;
   std::vector<std::uint64_t> hashes_;
   absl::flat_hash_map<SumsKey, Item> by_key_;
-  absl::flat_hash_map<Digest, Keys> by_function_;
+  absl::flat_hash_map<Digest, std::pair<Keys, Layouts>> by_function_;
 };
 
 }  // namespace th::sums

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/metrics.h"
 #include "cluster/cluster.h"
 #include "shard/sums/menu_file.h"
 #include "shard/sums/menu_planner.h"

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "base/codec.h"
-#include "query/query.h"
 
 namespace th::sums {
 namespace {
@@ -12,25 +11,24 @@ namespace {
 // Functions that share this many sets of filters are *kin*: those are probably asked from one form.
 constexpr int kSharedByKin = 3;
 constexpr double kWorthToDisplace = 2;
-constexpr Duration kBetweenRankings = 1min;
-
-bool is_live(const Catalog& catalog, const Digest& native) {
-  return query::is_query(native) || std::ranges::any_of(catalog.services, [&](const auto& service) {
-           return !service.second.versions.empty() && service.second.versions.back().native == native;
-         });
-}
+constexpr Duration kHalfLifeWhileIdle = 1min;
 
 // Goes up by one for each factor of eight.
-int rank_of(double worth) { return std::ilogb(worth / kWorthWanting + 1) / 3; }
+int rank_of(double worth) { return std::ilogb(worth + 1) / 3; }
+
+double halved(double worth, Duration time, Duration half_life) {
+  return worth * std::exp2(-std::chrono::duration<double>(time) / half_life);
+}
 
 }  // namespace
 
-MenuPlanner::MenuPlanner(Bounds bounds, const Menu& menu, Instant now)
-    : bounds_(bounds), tidied_at_(now), ranked_at_(now) {
+double MenuPlanner::Seat::worth_at(Instant now) const { return halved(worth, now - used_at, kHalfLifeWhileIdle); }
+
+MenuPlanner::MenuPlanner(Bounds bounds, const Menu& menu, Instant now) : bounds_(bounds), tidied_at_(now) {
   for (const Menu::Item& item : menu.items()) {
     const std::size_t size_bytes = encode(*item).size();
     size_bytes_ += size_bytes;
-    seats_[item->key] = {item, size_bytes, ++last_serial_, kWorthOfATable, 0, now, now};
+    seats_[item->key] = {item, size_bytes, ++last_serial_, kWorthOfATable, rank_of(kWorthOfATable), now, now};
   }
   for (const Menu::Keys& keys : menu.watched()) {
     size_bytes_ += keys->lists.size();
@@ -51,6 +49,7 @@ void MenuPlanner::take(std::vector<Use> uses, Epoch since, std::size_t hosts, In
     if (use.wanted && use.wanted->asked) continue;
     seat.worth += static_cast<double>(use.worth) / static_cast<double>(hosts);
     seat.used_at = now;
+    rank(seat, now);
     if (seat.item->asked > purged_ || since <= purged_) continue;
     TH_PROBE("menu.renewed");
     MenuItem renewed = *seat.item;
@@ -73,12 +72,13 @@ void MenuPlanner::take_unlisted(Use use, Epoch since, Instant now) {
 }
 
 void MenuPlanner::admit(MenuItem item, double worth, Instant now) {
-  if (seats_.contains(item.key) || !make_room(item.principal(), worth, encode(item).size())) return;
+  if (seats_.contains(item.key) || !make_room(item.principal(), worth, encode(item).size(), now)) return;
   Seat& seat = seats_[item.key] = {.serial = ++last_serial_, .worth = worth, .used_at = now, .wanted_at = now};
+  rank(seat, now);
   replace(seat, std::move(item));
 }
 
-// One pass then makes the new filter's sums for all of them, before the others are asked. They displace nothing.
+// One pass then makes the new filter's sums for all of them, before the others are asked.
 void MenuPlanner::admit_for_kin(const MenuItem& item, Instant now) {
   std::map<Digest, std::pair<int, Menu::Item>> shared;
   for (const auto& [key, seat] : seats_) {
@@ -93,11 +93,11 @@ void MenuPlanner::admit_for_kin(const MenuItem& item, Instant now) {
     TH_PROBE("menu.listed_for_kin");
     MenuItem guess{.key = {function, item.key.filters}, .job = kin.second->job, .asked = item.asked};
     guess.job.inputs[0].filters = item.job.inputs[0].filters;
-    admit(std::move(guess), 0, now);
+    admit(std::move(guess), kWorthWanting, now);
   }
 }
 
-bool MenuPlanner::make_room(PrincipalId principal, double worth, std::size_t size_bytes) {
+bool MenuPlanner::make_room(PrincipalId principal, double worth, std::size_t size_bytes, Instant now) {
   // An item's share of the menu is that of the bound that it takes more of.
   const auto share_of = [&](std::size_t bytes) { return std::max(bytes, bounds_.size_bytes / bounds_.items); };
   while (seats_.size() >= bounds_.items || size_bytes_ + size_bytes > bounds_.size_bytes) {
@@ -107,12 +107,19 @@ bool MenuPlanner::make_room(PrincipalId principal, double worth, std::size_t siz
     const PrincipalId loser = most->second > shares[principal] ? most->first : principal;
     const Seat* least = nullptr;
     for (const auto& [key, seat] : seats_) {
-      if (seat.item->principal() == loser && (least == nullptr || seat.worth < least->worth)) least = &seat;
+      if (seat.item->principal() == loser && (least == nullptr || seat.worth_at(now) < least->worth_at(now)))
+        least = &seat;
     }
-    if (least == nullptr || (loser == principal && worth <= kWorthToDisplace * least->worth)) return false;
+    if (least == nullptr || (loser == principal && worth <= kWorthToDisplace * least->worth_at(now))) return false;
     remove(least->item->key);
   }
   return true;
+}
+
+void MenuPlanner::rank(Seat& seat, Instant now) {
+  const double worth = seat.worth_at(now);
+  const int rank = std::clamp(seat.rank, rank_of(worth), rank_of(kWorthToDisplace * worth));
+  changed_ = std::exchange(seat.rank, rank) != rank || changed_;
 }
 
 void MenuPlanner::amend(Seat& seat, const Job& wanted) {
@@ -173,15 +180,12 @@ bool MenuPlanner::stays(Seat& seat, const Catalog& catalog, Instant now) {
 }
 
 void MenuPlanner::tidy(const Catalog& catalog, Instant now) {
-  const double kept =
-      std::exp2(-std::chrono::duration<double>(now - std::exchange(tidied_at_, now)) / kHalfLifeOfWorth);
-  const bool ranks = now >= ranked_at_ + kBetweenRankings;
-  if (ranks) ranked_at_ = now;
+  const Duration passed = now - std::exchange(tidied_at_, now);
   std::vector<SumsKey> leaving;
   for (auto& [key, seat] : seats_) {
-    seat.worth *= kept;
+    seat.worth = halved(seat.worth, passed, kHalfLifeOfWorth);
+    rank(seat, now);
     if (!stays(seat, catalog, now)) leaving.push_back(key);
-    if (ranks && std::exchange(seat.rank, rank_of(seat.worth)) != rank_of(seat.worth)) changed_ = true;
   }
   for (const SumsKey& key : leaving) remove(key);
 }

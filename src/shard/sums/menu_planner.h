@@ -39,16 +39,20 @@ class MenuPlanner {
     std::size_t size_bytes = 0;
     std::uint64_t serial = 0;
     double worth = 0;  // To a mean host.
-    int rank = 0;      // Of the worth, in coarse steps, so that the order seldom changes.
+    int rank = 0;      // Of worth_at(), in coarse steps, so that the order seldom changes.
     Instant used_at;
     Instant wanted_at;
     std::optional<Job> heir;  // The same function in another artifact, which takes over if it goes live.
+
+    // Less the longer it has been idle, so that a filter which has been edited soon gives way to its new value.
+    double worth_at(Instant now) const;
   };
 
   void take_unlisted(Use use, Epoch since, Instant now);
   void admit(MenuItem item, double worth, Instant now);
   void admit_for_kin(const MenuItem& item, Instant now);
-  bool make_room(PrincipalId principal, double worth, std::size_t size_bytes);
+  bool make_room(PrincipalId principal, double worth, std::size_t size_bytes, Instant now);
+  void rank(Seat& seat, Instant now);
   void amend(Seat& seat, const Job& wanted);
   void replace(Seat& seat, MenuItem item);
   void remove(SumsKey key);
@@ -62,7 +66,6 @@ class MenuPlanner {
   std::uint64_t last_serial_ = 0;
   Epoch purged_;
   Instant tidied_at_;
-  Instant ranked_at_;
   bool changed_ = false;
 };
 
