@@ -42,6 +42,7 @@ class Block : public std::enable_shared_from_this<Block> {
   // May be null.
   const std::shared_ptr<const Origin>& origin() const { return origin_; }
   BlockCache& cache() const { return *home_->cache; }
+  const std::shared_ptr<const BlockHome>& home() const { return home_; }
 
   // These put no rows into the cache; see also BlockReader. A column that was added to the table later is all null.
   Result<ColumnValues> read_column(std::uint32_t position, ColumnType type, OnlyRows only = std::nullopt) const;

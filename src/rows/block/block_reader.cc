@@ -45,6 +45,23 @@ std::unexpected<Error> BlockReader::damaged(std::string_view what) const {
   return std::unexpected(block_.blame(fail(Code::corrupt, "checksum", "{} is damaged", what).error()));
 }
 
+Result<Located> BlockReader::locate(Range window) {
+  const BlockSummary& summary = block_.summary();
+  if (!window.overlaps(summary.order)) return Located();
+  const auto position = block_.shape().order;
+  if (!position || window.contains(summary.order)) return Located{{0, summary.rows}, {0, summary.rows}};
+  const auto map = TH_TRY(map_of(*position));
+  const auto strip_with_cut = [&](std::int64_t order) {
+    const auto strips = static_cast<std::uint32_t>(map->firsts.size());
+    const std::uint32_t after = std::max(first_reaching(map->firsts, {0, strips}, order), 1U);
+    return rows_of({after - 1, after});
+  };
+  const Run first = window.min > summary.order.min ? strip_with_cut(window.min) : Run();
+  const Run last = window.max < summary.order.max ? strip_with_cut(window.max + 1) : Run{summary.rows, summary.rows};
+  return Located{first.end < last.begin ? Run{first.end, last.begin} : Run{first.begin, first.begin},
+                 {first.begin, last.end}};
+}
+
 Result<Run> BlockReader::rows_within(Range window) {
   const BlockSummary& summary = block_.summary();
   if (!window.overlaps(summary.order)) return Run();
@@ -92,7 +109,8 @@ Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64
   if (after == 0) return 0;
   const PartId id{PartKind::strip, position, after - 1};
   Page strip = find(id);
-  if (!strip && block_.count_read_cut() == kCutsToReadAllOrders) std::ignore = TH_TRY(read_column(position));
+  if (!strip && misses_ == nullptr && block_.count_read_cut() == kCutsToReadAllOrders)
+    std::ignore = TH_TRY(read_column(position));
   if (!strip) strip = keep(id, TH_TRY(read_strip(position, after - 1)));
   const Run rows = rows_of({after - 1, after});
   const Range bounds{firsts[after - 1], after < firsts.size() ? firsts[after] : block_.summary().order.max};
@@ -149,15 +167,18 @@ Result<ColumnValues> BlockReader::read_rows(std::uint32_t position, std::span<co
   if (rows.empty()) return column;
   TH_CHECK(rows.back() < block_.summary().rows);
   absl::InlinedVector<std::uint32_t, 8> near;
+  bool has_all = true;
   for (auto row = rows.begin(); row != rows.end();) {
     Run run{*row / kFrameRows * kFrameRows, *row};
     for (near.clear(); row != rows.end() && *row <= run.end + kMostSkippedRows; ++row) {
       run.end = *row + 1;
       near.push_back(*row - run.begin);
     }
-    TH_TRY(read_stored(position, run, stored_));
-    column.append(TH_TRY(blamed(decode_rows(encoded(stored_, run), block_.shape().type(position), near))));
+    TH_TRY(unless_missed(read_stored(position, run, stored_)));
+    has_all = has_all && stored_.has(run);
+    if (has_all) column.append(TH_TRY(blamed(decode_rows(encoded(stored_, run), block_.shape().type(position), near))));
   }
+  if (!has_all) return missed();
   return column;
 }
 
@@ -274,7 +295,11 @@ Result<std::string_view> BlockReader::read(std::uint64_t offset, std::uint64_t s
   if (source_.image) return std::string_view(*source_.image).substr(offset, size_bytes);
   if (buffer.size_bytes() < size_bytes) buffer = Buffer::to_overwrite(size_bytes);
   const std::span out(reinterpret_cast<char*>(buffer.data()), size_bytes);
-  TH_TRY(blamed(source_.file->read(offset, out)));
+  if (misses_ == nullptr) {
+    TH_TRY(blamed(source_.file->read(offset, out)));
+  } else if (!TH_TRY(blamed(misses_->read(source_.file, offset, out)))) {
+    return missed();
+  }
   return std::string_view(out.data(), out.size());
 }
 

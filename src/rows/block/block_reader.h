@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "rows/block/block.h"
+#include "rows/block/misses.h"
 #include "rows/column/column_codec.h"
 
 namespace th::rows {
@@ -30,6 +31,12 @@ struct StoredStrips {
   Buffer null_storage;
 };
 
+// Where a window lies in a block, to within a strip at either end.
+struct Located {
+  Run inner;  // All of these rows are in the window. If there are none, it is empty at the start of `outer`.
+  Run outer;  // No other row is.
+};
+
 using Page = std::shared_ptr<const OwnedColumn>;
 
 // Rows that are read once and dropped never leave the CPU's cache, and push nothing out of the node's.
@@ -42,8 +49,12 @@ std::uint32_t page_rows_of(std::uint32_t block_rows);
 // outlives it. One thread.
 class BlockReader {
  public:
-  explicit BlockReader(const Block& block, Caching caching = Caching::on) : block_(block), caching_(caching) {}
+  // With `misses`, which outlive it, a read that would wait for the disk gives the error missed().
+  explicit BlockReader(const Block& block, Caching caching = Caching::on, Misses* misses = nullptr)
+      : block_(block), caching_(caching), misses_(misses) {}
 
+  // It needs only the map of the order column.
+  Result<Located> locate(Range window);
   // The rows whose order is in the window. It looks into one strip for each end that lies inside the block.
   Result<Run> rows_within(Range window);
   // These two have the disk begin on what rows_within() and read_stored() would wait for. The first returns the rows to
@@ -97,6 +108,7 @@ class BlockReader {
 
   const Block& block_;
   Caching caching_;
+  Misses* misses_;
   Use use_ = Use::marking;
   Block::Source source_;
   std::vector<Section> sections_;

@@ -47,10 +47,10 @@ const Part* CachedBlock::keep(Part part, std::size_t size_bytes, std::atomic<con
   return place;
 }
 
-Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOrder order) {
+Result<const ColumnView*> CachedBlock::load_column(std::uint32_t position, RowOrder order, Misses* misses) {
   if (const ColumnView* view = loaded_column(position, order)) return view;
   Slot& slot = slots_[slot_of(position, order)];
-  OwnedColumn column = TH_TRY(BlockReader(block_).read_whole(position));
+  OwnedColumn column = TH_TRY(BlockReader(block_, Caching::on, misses).read_whole(position));
   if (order == RowOrder::by_key) column.reorder(TH_TRY(load_key_index())->rows());
   const std::size_t size_bytes = column.size_bytes() + column.borrowed_bytes();
   keep(std::move(column), size_bytes, [&](const OwnedColumn& kept) {

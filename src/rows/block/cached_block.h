@@ -2,6 +2,7 @@
 
 #include "rows/block/block.h"
 #include "rows/block/key_index.h"
+#include "rows/block/misses.h"
 #include "rows/column/hash_index.h"
 
 namespace th::rows {
@@ -33,6 +34,11 @@ class CachedBlock {
     if (const ColumnView* view = loaded_column(position, order)) return view;
     const std::lock_guard turn(scans_turn_);
     return load_column(position, order);
+  }
+  // In the stored order, without waiting for the disk or for another scan. See BlockReader.
+  Result<const ColumnView*> column(std::uint32_t position, Misses& misses) {
+    if (const ColumnView* view = loaded_column(position, RowOrder::stored)) return view;
+    return load_column(position, RowOrder::stored, &misses);
   }
   Result<const KeyIndex*> key_index() {
     if (const KeyIndex* index = loaded_key_index()) return index;
@@ -87,7 +93,7 @@ class CachedBlock {
     return position * 2 + static_cast<std::size_t>(order);
   }
 
-  Result<const ColumnView*> load_column(std::uint32_t position, RowOrder order);
+  Result<const ColumnView*> load_column(std::uint32_t position, RowOrder order, Misses* misses = nullptr);
   Result<const KeyIndex*> load_key_index();
   template <class Part, class Publish>
   void keep(Part part, std::size_t size_bytes, Publish publish);

@@ -5,6 +5,7 @@
 namespace th::rows {
 
 Result<bool> Misses::read(const std::shared_ptr<File>& file, std::uint64_t offset, std::span<char> out) {
+  if (is_patient_) return file->read(offset, out).transform([] { return true; });
   const auto known = std::ranges::find_if(reads_, [&](const Read& read) {
     return read.file == file && read.offset == offset && read.bytes.size() == out.size();
   });
@@ -24,5 +25,7 @@ void Misses::wait() {
   for (const Read& read : due) read.file->will_read(read.offset, read.bytes.size());
   for (Read& read : due) read.outcome = read.file->read(read.offset, read.bytes);
 }
+
+std::unexpected<Error> missed() { return std::unexpected(Error{Code::unavailable, "not_cached", "not read yet"}); }
 
 }  // namespace th::rows

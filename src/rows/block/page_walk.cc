@@ -15,10 +15,38 @@ constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 Result<> PageWalk::open(const Block& block, Run rows, Range window, Caching caching) {
   close();
   summary_ = &block.summary();
-  rest_ = TH_TRY(reader_.emplace(block, caching).rows_within(window)) & rows;
+  reader_ = std::make_unique<BlockReader>(block, caching);
+  rest_ = TH_TRY(reader_->rows_within(window)) & rows;
   is_cut_ = caching == Caching::off;
   if (rest_.size() > kMostPagesOfAnEdge * page_rows_of(summary_->rows)) reader_->pass_by();
   return {};
+}
+
+Result<> PageWalk::fetch(const Block& block, Run rows, Range window, std::span<const std::uint32_t> positions,
+                         Misses& misses) {
+  close();
+  summary_ = &block.summary();
+  reader_ = std::make_unique<BlockReader>(block, Caching::off, &misses);
+  is_cut_ = true;
+  const auto [inner, outer] = TH_TRY(reader_->locate(window));
+  rows = rows & outer;
+  if (rows.size() == 0) return {};
+  // An end of the window that lies beyond the rows needs no search.
+  if (inner.size() > 0 && inner.begin <= rows.begin) window.min = Range::all().min;
+  if (inner.size() > 0 && inner.end >= rows.end) window.max = Range::all().max;
+  const Result<Run> within = reader_->rows_within(window);
+  TH_TRY(unless_missed(within));
+  rest_ = rows & within.value_or(rows);
+  for (const std::uint32_t position : positions) {
+    if (position >= summary_->columns || rest_.size() == 0 || slot_of(position).stored.has(rest_)) continue;
+    TH_TRY(unless_missed(reader_->read_stored(position, rest_, slot_of(position).stored)));
+  }
+  return {};
+}
+
+PageWalk::Slot& PageWalk::slot_of(std::uint32_t position) {
+  auto* slot = std::ranges::find(slots_, position, [](const Slot& each) { return each.stored.position; });
+  return slot != slots_.end() ? *slot : slots_.emplace_back(Slot{.stored = {.position = position}});
 }
 
 void PageWalk::close() {
@@ -48,9 +76,7 @@ Run PageWalk::next() {
 
 Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead, OnlyRows only) {
   if (position >= summary_->columns) return &null_column();
-  auto* slot = std::ranges::find(slots_, position, [](const Slot& each) { return each.stored.position; });
-  if (slot == slots_.end()) slot = &slots_.emplace_back(Slot{.stored = {.position = position}});
-  auto& [page, stored] = *slot;
+  auto& [page, stored] = slot_of(position);
   const std::uint32_t page_rows = is_cut_ ? kFrameRows : page_rows_of(summary_->rows);
   const PartId id{PartKind::page, position, page_.begin / page_rows};
   if (!page) page = reader_->find(id);

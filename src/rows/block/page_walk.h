@@ -10,9 +10,12 @@ class PageWalk {
  public:
   // The block outlives the walk. Only `rows` of the window are walked.
   Result<> open(const Block& block, Run rows, Range window, Caching caching);
+  // Like open() without caching, and reads all that the walk needs of these columns. It is of use only if no read
+  // missed.
+  Result<> fetch(const Block& block, Run rows, Range window, std::span<const std::uint32_t> positions, Misses& misses);
   void close();
 
-  bool is_open() const { return reader_.has_value(); }
+  bool is_open() const { return reader_ != nullptr; }
   bool cuts_pages() const { return is_cut_; }
   bool has_more() const { return rest_.size() > 0; }
   // Moves to the next page, and returns the window's rows in it, counted from the page's first.
@@ -32,7 +35,9 @@ class PageWalk {
     StoredStrips stored;
   };
 
-  std::optional<BlockReader> reader_;
+  Slot& slot_of(std::uint32_t position);
+
+  std::unique_ptr<BlockReader> reader_;
   const BlockSummary* summary_ = nullptr;
   bool is_cut_ = false;
   Run rest_;

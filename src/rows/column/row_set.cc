@@ -11,6 +11,12 @@ void RowSet::add(std::uint32_t row) {
   ++size_;
 }
 
+std::uint32_t RowSet::first_gap() const {
+  std::uint32_t full = 0;
+  while (word(full) == ~std::uint64_t{0}) ++full;
+  return full * 64 + std::countr_one(word(full));
+}
+
 void RowSet::clear_from(Run run, std::uint64_t* mask) const {
   const std::uint32_t first = run.begin / 64;
   const std::uint32_t shift = run.begin % 64;

@@ -13,6 +13,8 @@ class RowSet {
  public:
   bool contains(std::uint32_t row) const { return ((word(row / 64) >> (row % 64)) & 1) != 0; }
   std::uint32_t size() const { return size_; }
+  // The lowest row that is no member.
+  std::uint32_t first_gap() const;
   void add(std::uint32_t row);
   // Sets with the same bytes are equal.
   std::string_view bytes() const { return {reinterpret_cast<const char*>(words_.data()), words_.size() * 8}; }

@@ -37,6 +37,12 @@ std::optional<std::uint32_t> Shape::position_of(ColumnId id) const {
   return static_cast<std::uint32_t>(column - schema.columns.data());
 }
 
+Result<std::uint32_t> position_of(const Shape& shape, ColumnId column) {
+  if (const auto position = shape.position_of(column)) return *position;
+  return fail(Code::unavailable, "table_pending", "the partition has yet to hear of column {} of table {}", column,
+              shape.table);
+}
+
 std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema, std::uint32_t most_text_bytes) {
   const std::lock_guard lock(mutex_);
   std::erase_if(known_, [](const auto& entry) { return entry.second.expired(); });

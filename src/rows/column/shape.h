@@ -40,6 +40,9 @@ struct Shape {
   std::optional<std::uint32_t> position_of(ColumnId id) const;
 };
 
+// A table never loses a column, so an unknown one is yet to come, and is Code::unavailable.
+Result<std::uint32_t> position_of(const Shape& shape, ColumnId column);
+
 // Gives all of a node's partitions the same Shape for a table, so that a scan binds to it once. Safe from any thread.
 class Shapes {
  public:

@@ -81,6 +81,7 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
   version_ = &version;
   keys_ = keys;
   stretches_due_ = {};
+  portions_due_ = {};
   runs_.clear();
   pages_.close();
   fetched_ = 0;
@@ -98,7 +99,7 @@ Result<> RowSelector::open(const Segment& segment, Run rows) {
   dead_ = segment.dead.get();
   // The small blocks of a large table are few, and most of them hold corrections, which most windows overlap.
   if (caching_ == Caching::off && segment.rows <= kMostRowsAlwaysWhole && segment.block->cache().roomy())
-    return enter_whole_columns(segment, rows, whole_window_);
+    return enter_whole_columns(*segment.block, segment.block->pin(), rows, whole_window_);
   return pages_.open(*segment.block, rows, whole_window_, caching_);
 }
 
@@ -110,6 +111,12 @@ void RowSelector::open(std::span<const Stretch> stretches) {
   memory_due_ = false;
   segments_due_ = 0;
   stretches_due_ = stretches;
+  portions_due_ = {};
+}
+
+void RowSelector::open(std::span<Portion> portions) {
+  open(std::span<const Stretch>());
+  portions_due_ = portions;
 }
 
 void RowSelector::open_memory(const TableVersion& version, Range within) {
@@ -156,6 +163,10 @@ Result<bool> RowSelector::next_run() {
     enter_memory();
     return true;
   }
+  if (!pages_.has_more() && !portions_due_.empty()) {
+    TH_TRY(enter_portion());
+    return true;
+  }
   while (!pages_.has_more() && segments_due_ > 0) {
     segments_due_ = version_->layout->end_of_overlapping(segments_due_, window_);
     if (segments_due_ > 0) TH_TRY(enter_block(version_->layout->segments[--segments_due_]));
@@ -199,14 +210,35 @@ void RowSelector::enter_stretch() {
   for (const std::uint32_t position : positions_) (*next.columns)[position].values.prefetch(next.run.first(kPieceRows));
 }
 
-void RowSelector::enter_memory() {
-  const MemoryTable& table = *version_->memory;
+Result<> RowSelector::enter_portion() {
   leave();
+  Portion& portion = portions_due_.front();
+  portions_due_ = portions_due_.subspan(1);
+  dead_ = portion.dead;
+  window_ = portion.window;
+  if (portion.memory != nullptr) {
+    enter_memory(*portion.memory, Range::all(), portion.rows);
+  } else if (portion.whole) {
+    return enter_whole_columns(*portion.block, std::move(portion.whole), portion.rows, window_);
+  } else if (portion.pages.is_open()) {
+    pages_ = std::move(portion.pages);
+  } else {
+    return pages_.open(*portion.block, portion.rows, window_, Caching::off);
+  }
+  return {};
+}
+
+void RowSelector::enter_memory() {
+  leave();
+  dead_ = version_->memory_dead.get();
+  enter_memory(*version_->memory, version_->memory_order, {0, version_->memory_rows});
+}
+
+void RowSelector::enter_memory(const MemoryTable& table, Range orders, Run rows) {
   for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &table.column(positions_[at]);
   if (keys_ != nullptr && keys_ != &indexed_values_) key_column_ = &table.column(shape_->partition);
-  if (shape_->order && !window_.contains(version_->memory_order)) order_column_ = &table.column(*shape_->order).values;
-  dead_ = version_->memory_dead.get();
-  runs_.push_back({0, version_->memory_rows});
+  if (shape_->order && !window_.contains(orders)) order_column_ = &table.column(*shape_->order).values;
+  runs_.push_back(rows);
 }
 
 Result<> RowSelector::enter_block(const Segment& segment) {
@@ -215,16 +247,18 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)) ||
       is_mostly_outside(segment, window_))
     return pages_.open(*segment.block, {0, segment.rows}, window_, caching_);
-  return enter_whole_columns(segment, {0, segment.rows}, window_);
+  return enter_whole_columns(*segment.block, segment.block->pin(), {0, segment.rows}, window_);
 }
 
-Result<> RowSelector::enter_whole_columns(const Segment& segment, Run rows, Range window) {
-  pinned_ = segment.block->pin();
+Result<> RowSelector::enter_whole_columns(const Block& block, std::shared_ptr<CachedBlock> pinned, Run rows,
+                                          Range window) {
+  pinned_ = std::move(pinned);
   pinned_->mark_scanned();
 
-  Run run{0, segment.rows};
-  if (shape_->order && !window.contains(segment.order))
-    run = narrow(TH_TRY(pinned_->column(*shape_->order, RowOrder::stored))->values, run, segment.order, window);
+  const BlockSummary& summary = block.summary();
+  Run run{0, summary.rows};
+  if (shape_->order && !window.contains(summary.order))
+    run = narrow(TH_TRY(pinned_->column(*shape_->order, RowOrder::stored))->values, run, summary.order, window);
   run = run & rows;
   if (run.size() == 0) return {};
   for (std::size_t at = 0; at < positions_.size(); ++at)

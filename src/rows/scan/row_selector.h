@@ -7,6 +7,7 @@
 #include "rows/column/predicate.h"
 #include "rows/column/scan_spec.h"
 #include "rows/index/keyed_rows.h"
+#include "rows/scan/portion.h"
 #include "rows/version/table_version.h"
 
 namespace th::rows {
@@ -60,6 +61,8 @@ class RowSelector {
   Result<> open(const Segment& segment, Run rows);
   // For these rows in place of a version's. They outlive the scan.
   void open(std::span<const Stretch> stretches);
+  // For these rows, whatever the filters' window. They outlive the scan, and serve no other.
+  void open(std::span<Portion> portions);
   // For the memory table alone.
   void open_memory(const TableVersion& version, Range within);
   // The next piece, of at most `most_rows` rows, valid until the next call. It selects none only at the end.
@@ -84,10 +87,12 @@ class RowSelector {
   void fetch_ahead(Run wanted);
   Result<bool> next_run();
   void enter_stretch();
+  Result<> enter_portion();
   void enter_memory();
+  void enter_memory(const MemoryTable& table, Range orders, Run rows);
   void leave();
   Result<> enter_block(const Segment& segment);
-  Result<> enter_whole_columns(const Segment& segment, Run rows, Range window);
+  Result<> enter_whole_columns(const Block& block, std::shared_ptr<CachedBlock> pinned, Run rows, Range window);
   Result<> enter_page();
   Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead, OnlyRows only = std::nullopt);
   OnlyRows few_rows_of_page(Run run, std::uint32_t selected);
@@ -109,6 +114,7 @@ class RowSelector {
   bool memory_due_ = false;
   std::size_t segments_due_ = 0;
   std::span<const Stretch> stretches_due_;
+  std::span<Portion> portions_due_;
 
   std::shared_ptr<CachedBlock> pinned_;
   Caching caching_ = Caching::on;

@@ -8,12 +8,6 @@ namespace {
 // Lent strings end the chunk where their source ends. A chunk takes as long as copying this many strings.
 constexpr std::uint32_t kLeastRowsToLend = 32;
 
-Result<std::uint32_t> position_of(const Shape& shape, TableId table, ColumnId column) {
-  if (const auto position = shape.position_of(column)) return *position;
-  return fail(Code::unavailable, "table_pending", "the partition has yet to hear of column {} of table {}", column,
-              table);
-}
-
 std::size_t index_of(Positions& positions, std::uint32_t position) {
   const auto index = static_cast<std::size_t>(std::ranges::find(positions, position) - positions.begin());
   if (index == positions.size()) positions.push_back(position);
@@ -25,9 +19,9 @@ std::size_t index_of(Positions& positions, std::uint32_t position) {
 Result<std::unique_ptr<TableScan>> TableScan::bind(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape,
                                                    std::uint64_t most_grouped_rows) {
   Columns columns;
-  for (const ColumnId id : spec.columns) columns.positions.push_back(TH_TRY(position_of(*shape, spec.table, id)));
+  for (const ColumnId id : spec.columns) columns.positions.push_back(TH_TRY(position_of(*shape, id)));
   for (const BoundFilter& filter : spec.filters) {
-    const std::uint32_t position = TH_TRY(position_of(*shape, spec.table, filter.column));
+    const std::uint32_t position = TH_TRY(position_of(*shape, filter.column));
     TH_TRY(check_filter(shape->schema.columns[position], filter.compare, filter.values));
   }
   if (spec.grouped) {
@@ -35,7 +29,7 @@ Result<std::unique_ptr<TableScan>> TableScan::bind(const ScanSpec& spec, const s
     if (shape->order) columns.group_order.push_back(index_of(columns.positions, *shape->order));
     for (const ColumnId id : shape->schema.primary_key) {
       if (id == shape->schema.partition_by) continue;
-      columns.group_order.push_back(index_of(columns.positions, TH_TRY(position_of(*shape, spec.table, id))));
+      columns.group_order.push_back(index_of(columns.positions, TH_TRY(position_of(*shape, id))));
     }
   }
   return std::unique_ptr<TableScan>(new TableScan(spec, shape, std::move(columns), most_grouped_rows));
@@ -66,6 +60,11 @@ Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, R
 Result<> TableScan::open(const Segment& segment, Run rows) {
   open(std::span<const Stretch>());
   return selector_.open(segment, rows);
+}
+
+void TableScan::open(std::span<Portion> portions) {
+  open(std::span<const Stretch>());
+  selector_.open(portions);
 }
 
 void TableScan::open_memory(const TableVersion& version, Range within) {

@@ -19,6 +19,8 @@ class TableScan {
                                                  std::uint64_t most_grouped_rows);
 
   const Shape& shape() const { return *shape_; }
+  // Of the columns that it reads, for output or to filter.
+  std::span<const std::uint32_t> positions() const { return selector_.positions(); }
   void set_caching(Caching caching) { selector_.set_caching(caching); }
   // For chunks that go to Program::run_shaped(). See LentTexts.
   void lend_texts() { lends_ = true; }
@@ -30,6 +32,7 @@ class TableScan {
   void open(const KeySpan& span) { selector_.open(span); }
   Result<> open(const Segment& segment, Run rows);
   void open(std::span<const Stretch> stretches);
+  void open(std::span<Portion> portions);
   void open_memory(const TableVersion& version, Range within);
   std::optional<std::uint64_t> open_located(const TableVersion& version, std::span<const std::int64_t> keys);
   Result<std::uint32_t> next(std::span<std::byte> buffer, absl::FunctionRef<bool(std::uint32_t)> go_on);

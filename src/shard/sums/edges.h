@@ -1,0 +1,68 @@
+#pragma once
+
+#include "rows/scan/table_scan.h"
+#include "sandbox/program.h"
+
+namespace th::sums {
+
+// All the rows that one order gives its function: those between a window's ends and the nearest stored sums, and those
+// that no sums hold. They are listed first, then read together without waiting for the disk, and then fed to one run of
+// the function. One thread.
+//
+//   Edges edges(input, misses);
+//   for each partition: edges.enter(version), then locate() and add() for its blocks, and add_memory()
+//   edges.fetch();
+//   if (misses.empty()) program.run_shaped(stage, args, edges, sink, allowance);  // The sink asks for tag().
+class Edges final : public RowSource {
+ public:
+  // Tells the sink what to do with a chunk, such as to subtract it. Tags are small numbers. Rows with one tag share
+  // chunks, and count as one partition for the caps. The tags are fed in ascending order.
+  using Tag = std::uint32_t;
+
+  // Both outlive it. The input's filters apply to all rows, but for those that bound the order column.
+  Edges(const ScanSpec& input, rows::Misses& misses) : input_(input), misses_(misses) {}
+
+  // Comes before the rows of each version, which outlives this. Fails if the table lacks a column.
+  Result<> enter(const rows::TableVersion& version);
+  // Nothing after a miss, which happens only while the block's map is not in the row cache.
+  Result<std::optional<rows::Located>> locate(const rows::Block& block, rows::Range window);
+  // Those of the rows whose order is in the window, but for `dead`, which may be null. The arguments outlive this.
+  void add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead = nullptr);
+  // The live rows of the memory table that are in the window.
+  void add_memory(Tag tag, const rows::TableVersion& version, rows::Range window);
+  // At most how many rows were added.
+  std::uint64_t listed_rows() const { return listed_rows_; }
+
+  // Comes once, after all rows were added. It reads up to a million rows. Any more are read while the function runs,
+  // as by any long scan.
+  Result<> fetch();
+
+  Result<bool> next_partition() override;
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
+  // These two are of the latest chunk.
+  Tag tag() const { return tag_; }
+  std::uint32_t chunk_rows() const { return chunk_rows_; }
+  // How many rows with this tag have passed the filters and were fed.
+  std::uint64_t fed_rows(Tag tag) const { return tag < groups_.size() ? groups_[tag].fed_rows : 0; }
+  // Forgets all rows, for another round with the same versions.
+  void clear();
+
+ private:
+  struct Group {
+    std::vector<rows::Portion> portions;
+    std::uint64_t fed_rows = 0;
+  };
+
+  void add(Tag tag, rows::Portion portion);
+
+  const ScanSpec& input_;
+  rows::Misses& misses_;
+  std::unique_ptr<rows::TableScan> scan_;
+  std::vector<Group> groups_;  // By tag.
+  std::uint64_t listed_rows_ = 0;
+  std::uint32_t chunk_rows_ = 0;
+  Tag tag_ = 0;
+  Tag next_tag_ = 0;
+};
+
+}  // namespace th::sums
