@@ -5,7 +5,10 @@
 namespace th::rows {
 
 Result<bool> Misses::read(const std::shared_ptr<File>& file, std::uint64_t offset, std::span<char> out) {
-  if (is_patient_) return file->read(offset, out).transform([] { return true; });
+  if (is_patient_) {
+    TH_TRY(file->read(offset, out));
+    return true;
+  }
   const auto known = std::ranges::find_if(reads_, [&](const Read& read) {
     return read.file == file && read.offset == offset && read.bytes.size() == out.size();
   });

@@ -1,5 +1,6 @@
 #include "rows/scan/portion.h"
 
+#include "base/limits.h"
 #include "rows/block/block_cache.h"
 
 namespace th::rows {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/contains.h"
+#include "base/limits.h"
 #include "rows/block/block_reader.h"
 #include "rows/column/scan_spec.h"
 
@@ -101,6 +102,7 @@ class DeltaMaker {
       copied_rows_ += dead_rows;
       delta_->sources_.push_back({segment->block.get(), segment->block, segment->dead, first_row});
     }
+    if (first_row > 0) TH_PROBE("sums.expired_rows_cut");
     if (!is_copied || first_row > 0) {
       delta_->odd_terms_.push_back({static_cast<std::size_t>(segment - layout_.segments.data()),
                                     {first_row, segment->rows},
@@ -165,6 +167,7 @@ class DeltaMaker {
     const std::vector<std::uint32_t> recent = still_dead(base_.recent_.get());
     TH_CHECK(settled.size() + recent.size() + fresh_.origins.size() == copied_rows_);
     if (settled.size() < rows_of(base_.settled_) || recent.size() + fresh_.origins.size() > sizes().recent_rows) {
+      TH_PROBE("sums.dead_rows_settled");
       TH_TRY(take_over(base_.settled_.get(), settled));
       TH_TRY(take_over(base_.recent_.get(), recent));
       delta_->settled_ = write(fresh_);

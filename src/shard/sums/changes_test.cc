@@ -57,8 +57,9 @@ class Ledger {
       if (const auto old = model_.lower_bound(below(next_key_)); old != model_.end())
         times[old->first] = old->second.time;
     }
-    const auto keys = std::views::keys(times);
-    EXPECT_EQ(table_.erase(std::vector(keys.begin(), keys.end()), {}), times.size());
+    std::vector<std::int64_t> keys;
+    for (const auto [key, time] : times) keys.push_back(key);
+    EXPECT_EQ(table_.erase(keys, {}), keys.size());
     for (const auto [key, time] : times) put(key, time);
   }
   void expire(std::int64_t before) {
@@ -161,11 +162,11 @@ Counts ask(Changes& changes, const rows::TableVersion& version, Range window, st
 TEST(Changes, TermsLessTheRemovedRowsAreTheLiveRowsOfAnyVersion) {
   for (std::uint64_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
-    const std::int64_t block_rows = seed % 3 == 0 ? 256 : 2048;
-    Ledger ledger(seed, block_rows, seed % 2 == 0 ? 64_MiB : 16_KiB);
+    const std::int64_t block_rows = std::array{16, 256, 2048, 2048, 256, 12288}[seed % 6];
+    Ledger ledger(seed, block_rows, seed < 6 ? 64_MiB : 16_KiB);
     Changes changes;
     std::pair earlier(ledger.version(), ledger.model());
-    for (int step = 0; step < 50; ++step) {
+    for (int step = 0; step < (block_rows > 2048 ? 15 : 50); ++step) {
       const auto chance = [&](double share) { return ledger.random().chance(share); };
       ledger.append(1 + ledger.below(block_rows / 4));
       if (chance(0.6)) ledger.compact(chance(0.1) ? rows::Effort::purge : rows::Effort::thrifty);

@@ -7,6 +7,8 @@ namespace {
 
 // About 8 MiB of a ledger's columns.
 constexpr std::uint64_t kMostFetchedRows = 1 << 20;
+// In such a block a strip would be most of a window.
+constexpr std::uint32_t kMostRowsCutExactly = 8 * rows::kStripRows;
 // Those of one partition: two edges in each of a few blocks, and the memory table.
 constexpr std::size_t kUsualPortions = 8;
 
@@ -22,7 +24,12 @@ Result<> Edges::enter(const rows::TableVersion& version) {
 }
 
 Result<std::optional<rows::Located>> Edges::locate(const rows::Block& block, rows::Range window) {
-  const Result<rows::Located> located = rows::BlockReader(block, rows::Caching::off, &misses_).locate(window);
+  rows::BlockReader reader(block, rows::Caching::on, &misses_);
+  const auto exactly = [&]() -> Result<rows::Located> {
+    const rows::Run within = TH_TRY(reader.rows_within(window));
+    return rows::Located{within, within};
+  };
+  const Result<rows::Located> located = block.summary().rows <= kMostRowsCutExactly ? exactly() : reader.locate(window);
   TH_TRY(rows::unless_missed(located));
   return located ? std::optional(*located) : std::nullopt;
 }

@@ -24,7 +24,7 @@ class Edges final : public RowSource {
 
   // Comes before the rows of each version, which outlives this. Fails if the table lacks a column.
   Result<> enter(const rows::TableVersion& version);
-  // Nothing after a miss, which happens only while the block's map is not in the row cache.
+  // It is exact in a small block. In others it reads nothing, once the block's map is cached. Nothing after a miss.
   Result<std::optional<rows::Located>> locate(const rows::Block& block, rows::Range window);
   // Those of the rows whose order is in the window, but for `dead`, which may be null. The arguments outlive this.
   void add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead = nullptr);
