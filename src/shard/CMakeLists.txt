@@ -7,3 +7,4 @@ target_sources(shard_test PRIVATE ${guest}.so)
 target_compile_definitions(shard_test PRIVATE TH_SALES_NATIVE="${guest}.so")
 
 th_fuzzer(slice_format th_shard)
+th_fuzzer(series th_shard)

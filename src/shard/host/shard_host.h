@@ -42,6 +42,8 @@ class ShardHost {
   slices::Keeper& keeper() { return keeper_; }
   Rehearsal& rehearsal() { return rehearsal_; }
   KeptStore& kept() { return kept_; }
+  OrderRunner& runner() { return runner_; }
+  Scheduler& scheduler() { return scheduler_; }
 
  private:
   // What a wave's fence found, and the versions taken after it.

@@ -308,6 +308,15 @@ class Host {
     return run(setup);
   }
 
+  static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {
+    if (!outcome.disclosure) return {outcome.disclosure.error().reason};
+    const auto settled = settle({&*outcome.disclosure, 1}, job.budget, job.forecast);
+    if (!settled) return {settled.error().reason};
+    Seen result{settled->partial};
+    for (const CoveredDetail& detail : outcome.details) result.rows.push_back(detail.rows);
+    return result;
+  }
+
  private:
   static Env& boot(fake::World& world, unsigned cores, std::uint64_t row_cache_bytes) {
     world.limits().row_cache_bytes = row_cache_bytes;
@@ -347,15 +356,6 @@ class Host {
     OrderRun::start(env_, scheduler_, setup, [&](OrderRun::Outcome done) { outcome = std::move(done); });
     TH_CHECK(world_.run_until([&] { return outcome.has_value(); }));
     return *std::move(outcome);
-  }
-
-  static Seen seen(const OrderRun::Outcome& outcome, const Job& job) {
-    if (!outcome.disclosure) return {outcome.disclosure.error().reason};
-    const auto settled = settle({&*outcome.disclosure, 1}, job.budget, job.forecast);
-    if (!settled) return {settled.error().reason};
-    Seen result{settled->partial};
-    for (const CoveredDetail& detail : outcome.details) result.rows.push_back(detail.rows);
-    return result;
   }
 
   const Placement placement_;

@@ -1,4 +1,4 @@
-#include "shard/tree/block_rows.h"
+#include "shard/run/block_rows.h"
 
 #include "shard/host/test_host.h"
 #include "shard/tree/chain.h"

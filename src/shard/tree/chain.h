@@ -1,6 +1,6 @@
 #pragma once
 
-#include "shard/tree/block_rows.h"
+#include "shard/run/block_rows.h"
 
 namespace th::slices {
 

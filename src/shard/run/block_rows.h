@@ -5,9 +5,9 @@
 #include "rows/version/table_version.h"
 #include "sandbox/columns.h"
 
-namespace th::slices {
+namespace th {
 
-// One block while its slices are made. Each column is decoded once, however many families need it. Nothing goes into
+// One block while its sums are made. Each column is decoded once, however many families need it. Nothing goes into
 // the row cache. One thread.
 class BlockRows {
  public:
@@ -20,6 +20,10 @@ class BlockRows {
   std::uint64_t edition() const { return edition_; }
   // It lasts as long as this.
   Result<const rows::ColumnView*> column(ColumnId id);
+  // A bit for each row, which is set if it is live and passes.
+  Result<std::vector<std::uint64_t>> mask_of(const std::vector<BoundFilter>& filters);
+  // The rows of a mask, ascending.
+  std::vector<std::uint32_t> list(std::span<const std::uint64_t> mask) const;
   // The live rows that pass and are not `taken`, ascending. That is empty or a mask, and becomes that of all who pass.
   Result<std::vector<std::uint32_t>> select(const std::vector<BoundFilter>& filters, std::vector<std::uint64_t>& taken);
   // Enough for a column of strings that was decoded. It stays the same while the SharedDictionary grows.
@@ -73,4 +77,4 @@ class Portions final : public ColumnSource {
   std::uint32_t given_ = 0;  // Of its rows.
 };
 
-}  // namespace th::slices
+}  // namespace th

@@ -1,11 +1,11 @@
-#include "shard/tree/block_rows.h"
+#include "shard/run/block_rows.h"
 
 #include <numeric>
 
 #include "base/codec.h"
 #include "rows/column/predicate.h"
 
-namespace th::slices {
+namespace th {
 namespace {
 
 using rows::kMaskRows;
@@ -33,8 +33,7 @@ std::uint32_t BlockRows::shared_codes(ColumnId id) {
   return shared_codes_.try_emplace(id, shape_.dictionaries[shape_.position_of(id).value_or(0)]->codes()).first->second;
 }
 
-Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilter>& filters,
-                                                     std::vector<std::uint64_t>& taken) {
+Result<std::vector<std::uint64_t>> BlockRows::mask_of(const std::vector<BoundFilter>& filters) {
   std::vector<std::uint64_t> mask(rows::mask_words(segment_.rows));
   rows::fill_mask(segment_.rows, mask.data());
   if (segment_.dead) segment_.dead->clear_from({0, segment_.rows}, mask.data());
@@ -44,8 +43,18 @@ Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilt
     for (std::uint32_t begin = 0; begin < segment_.rows; begin += kMaskRows)
       predicate.keep(view, rows::Run{begin, segment_.rows}.first(kMaskRows), &mask[begin / 64]);
   }
+  return mask;
+}
+
+Result<std::vector<std::uint32_t>> BlockRows::select(const std::vector<BoundFilter>& filters,
+                                                     std::vector<std::uint64_t>& taken) {
+  std::vector<std::uint64_t> mask = TH_TRY(mask_of(filters));
   taken.resize(mask.size());
   for (std::size_t at = 0; at < mask.size(); ++at) mask[at] &= ~std::exchange(taken[at], mask[at]);
+  return list(mask);
+}
+
+std::vector<std::uint32_t> BlockRows::list(std::span<const std::uint64_t> mask) const {
   const std::uint32_t count = rows::count_mask(segment_.rows, mask.data());
   std::vector<std::uint32_t> listed(count + rows::kVectorSlackBytes);
   rows::list_set({0, segment_.rows}, mask.data(), listed.data());
@@ -116,4 +125,4 @@ void Portions::finish(Output& output, std::uint32_t rows) {
   output.cells = {codes.data(), output.cells.nulls, rows, output.bounds.data(), output.text.data()};
 }
 
-}  // namespace th::slices
+}  // namespace th

@@ -1,0 +1,89 @@
+#include "shard/sums/agenda.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <ranges>
+
+#include "base/codec.h"
+
+namespace th::sums {
+namespace {
+
+using Level = Index::Level;
+
+// Of Limits::block_rows. To scan a smaller block costs little more than an edge.
+constexpr std::uint32_t kSummedFromOneIn = 64;
+constexpr std::uint32_t kFiledFromOneIn = 16;
+
+std::uint64_t name_of(const rows::Segment* block) { return block->block->summary().sum; }
+
+}  // namespace
+
+Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
+               std::uint32_t block_rows, bool with_small) {
+  const std::uint32_t least_rows = block_rows / kSummedFromOneIn;
+  const auto is_small = [&](const rows::Segment* block) { return block->rows < block_rows / kFiledFromOneIn; };
+  const Stretches grouped(layout, least_rows, block_rows);
+  for (const rows::Segment* block : grouped.apart | std::views::reverse) {
+    if (with_small || !is_small(block)) add_block(*block->block, is_small(block));
+  }
+  for (const auto& block : removed) {
+    if (with_small && block->summary().rows >= least_rows) add_block(*block, /*in_memory=*/true);
+  }
+  std::vector<std::uint64_t> stretches;
+  for (const Stretches::Blocks& blocks : grouped.stretches | std::views::reverse) {
+    for (const rows::Segment* block : blocks | std::views::reverse) add_block(*block->block, /*in_memory=*/false);
+    std::vector<std::uint64_t> names(blocks.size());
+    std::ranges::transform(blocks, names.begin(), name_of);
+    stretches.push_back(add_above(Level::stretch, std::move(names)));
+  }
+  if (stretches.size() > 1) add_above(Level::crown, {stretches.rbegin(), stretches.rend()});
+}
+
+void Agenda::add_block(const rows::Block& block, bool in_memory) {
+  entries_.push_back({.name = block.summary().sum, .block = &block, .in_memory = in_memory});
+}
+
+std::uint64_t Agenda::add_above(Level level, std::vector<std::uint64_t> members) {
+  const std::uint64_t name = checksum(encode(members), std::to_underlying(level));
+  return entries_.emplace_back(level, name, std::move(members)).name;
+}
+
+std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes) {
+  const Node* const node = index.find(entry.level, entry.name);
+  if (node == nullptr) return {recipes.begin(), recipes.end()};
+  std::vector<Recipe> lacked;
+  for (auto series = node->series.begin(); const Recipe& recipe : recipes) {
+    while (series != node->series.end() && series->family < recipe.id) ++series;
+    if (series == node->series.end() || series->family != recipe.id || (series->file && !series->is_usable()))
+      lacked.push_back(recipe);
+  }
+  return lacked;
+}
+
+std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> recipes, bool finally) const {
+  absl::flat_hash_set<std::uint64_t> names(entries_.size());
+  for (const Entry& entry : entries_) names.insert(entry.name);
+  const auto is_wanted = [&](std::uint64_t family) {
+    return std::ranges::binary_search(recipes, family, {}, &Recipe::id);
+  };
+  std::optional<Index> pruned;
+  const auto edit = [&]() -> Index& { return pruned ? *pruned : pruned.emplace(index); };
+  for (const Level level : {Level::block, Level::stretch, Level::crown}) {
+    for (const auto& [name, node] : index.at(level)) {
+      if (!names.contains(name) && (finally || level == Level::block)) {
+        edit().at(level).erase(name);
+      } else if (!std::ranges::includes(recipes, node->series, {}, &Recipe::id, &Series::family)) {
+        Node rest = *node;
+        std::erase_if(rest.series, [&](const Series& series) { return !is_wanted(series.family); });
+        edit().at(level)[name] = std::make_shared<const Node>(std::move(rest));
+      }
+    }
+  }
+  for (const std::uint64_t family : index.complete) {
+    if (!is_wanted(family)) edit().complete.erase(family);
+  }
+  return pruned;
+}
+
+}  // namespace th::sums

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "shard/sums/family.h"
+#include "shard/sums/index.h"
+#include "shard/sums/stretches.h"
+
+namespace th::sums {
+
+// The nodes that a layout should have, in the order of their making: the blocks that stand apart, then each stretch
+// after its blocks, from the newest, and the crown. A pure value that points into its arguments.
+class Agenda {
+ public:
+  struct Entry {
+    Index::Level level = Index::Level::block;
+    std::uint64_t name = 0;
+    std::vector<std::uint64_t> members;
+    const rows::Block* block = nullptr;
+    bool in_memory = false;  // It is too small or short-lived for a file.
+  };
+
+  // Small blocks, and the `removed` ones, have entries only `with_small`.
+  Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
+         std::uint32_t block_rows, bool with_small);
+
+  std::span<const Entry> entries() const { return entries_; }
+  // The recipes whose series the entry lacks. They ascend by id, as `recipes` do.
+  static std::vector<Recipe> lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes);
+  // The index without other blocks and other families, unless it has none. Other stretches and crowns still serve
+  // until they are replaced, and go only `finally`.
+  std::optional<Index> prune(const Index& index, std::span<const Recipe> recipes, bool finally) const;
+
+ private:
+  void add_block(const rows::Block& block, bool in_memory);
+  std::uint64_t add_above(Index::Level level, std::vector<std::uint64_t> members);
+
+  std::vector<Entry> entries_;
+};
+
+}  // namespace th::sums

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "shard/sums/changes.h"
+#include "shard/sums/index.h"
+
+namespace th::sums {
+
+// A node as one version of the table sees it. One that the version lacks has no orders and no members.
+struct Part {
+  const Node* node = nullptr;          // Null for a block that the index lacks.
+  const rows::Block* block = nullptr;  // Null above the blocks.
+  const rows::RowSet* dead = nullptr;
+  std::vector<Part> members;
+  rows::Range orders;
+  std::uint64_t rows = 0;
+  std::uint32_t first_row = 0;  // Of a block. Those before it have expired.
+  bool is_scanned = false;      // Its dead rows are not in Cover::removed, so no sums of it may be used.
+  bool is_whole = false;        // The version has all that its series count, but for the rows of Cover::removed.
+  bool is_clean = false;        // It has no dead row either.
+};
+
+// An index, matched to one layout of its table. Each block of the layout is in it once. Immutable.
+struct Cover {
+  Cover(std::shared_ptr<const Index> known, const std::shared_ptr<const rows::Layout>& blocks,
+        std::shared_ptr<const Delta> changes);
+
+  std::shared_ptr<const Index> index;
+  std::weak_ptr<const rows::Layout> layout;  // Whoever uses the parts holds it. A purge waits until nobody does.
+  std::shared_ptr<const Delta> delta;
+  std::vector<Part> parts;
+  std::vector<Part> removed;  // The copies of dead rows.
+};
+
+}  // namespace th::sums

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/contains.h"
+#include "shard/sums/menu.h"
+#include "shard/sums/top_layout.h"
+
+namespace th::sums {
+
+// An item of the menu, ready to be made.
+struct Family {
+  Menu::Item item;
+  std::shared_ptr<const Program> program;
+  // Newest first, and empty if the function has no tops. The second is kept until all partitions have the first.
+  std::vector<std::shared_ptr<const TopLayout>> layouts;
+  // One step a block: a thirtieth of the size, for edges that are as many times longer.
+  bool by_blocks = false;
+};
+
+// Names a family's series under one layout, which is null without tops.
+inline std::uint64_t family_id(const SumsKey& key, const TopLayout* layout) {
+  return checksum({reinterpret_cast<const char*>(&key), sizeof key}, layout != nullptr ? layout->edition() : 0);
+}
+
+using Columns = absl::InlinedVector<ColumnId, 8>;
+
+// Those that the input reads or filters by, unless they are there.
+inline void add_columns(const ScanSpec& input, Columns& columns) {
+  const auto add = [&](ColumnId id) {
+    if (!contains(columns, id)) columns.push_back(id);
+  };
+  std::ranges::for_each(input.columns, add);
+  std::ranges::for_each(input.filters, add, &BoundFilter::column);
+}
+
+// A family under one layout. A view.
+struct Recipe {
+  const Job& job() const { return family->item->job; }
+  const Digest& function() const { return family->item->key.function; }
+  const abi::Stage& stage() const { return family->program->manifest().stages[job().stage]; }
+
+  std::uint64_t id = 0;
+  const Family* family = nullptr;
+  const TopLayout* layout = nullptr;
+};
+
+}  // namespace th::sums

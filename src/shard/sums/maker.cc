@@ -1,0 +1,223 @@
+#include "shard/sums/maker.h"
+
+#include <list>
+#include <map>
+
+#include "base/ensure.h"
+#include "base/limits.h"
+#include "base/memory_account.h"
+#include "shard/run/block_rows.h"
+
+namespace th::sums {
+namespace {
+
+using Mask = std::vector<std::uint64_t>;
+
+// Steps in a block of Limits::block_rows. An edge has a quarter of a step on average, and a top's records are large.
+constexpr std::uint32_t kSteps = 64;
+constexpr std::uint32_t kStepsOfATop = 32;
+constexpr std::uint32_t kStepsOfAFilteredTop = 16;
+constexpr std::uint32_t kLeastStepRows = 2;
+// So that a series takes about a byte a row at most.
+constexpr std::size_t kRowsOfACell = 4;
+constexpr std::size_t kMostBases = 32;
+constexpr const char* kLongerSteps = "longer_steps";
+
+std::uint64_t seed_of(std::uint64_t family, std::uint64_t node) { return rows::mix_key(family, node); }
+
+// Whether the same rows would meet it again.
+bool is_lasting(const Error& error) {
+  return (error.code == Code::budget || error.code == Code::failed) && error.reason != kNoMemory;
+}
+
+bool is_subset(const Mask& part, const Mask& whole) {
+  return std::ranges::equal(part, whole, [](std::uint64_t some, std::uint64_t all) { return (some & ~all) == 0; });
+}
+
+// Collects what the series of one node come to.
+class Collector {
+ public:
+  SeriesWriter& writer() { return writer_; }
+
+  // After each try to add a series to the writer.
+  Result<> note(std::uint64_t family, const Result<std::uint8_t>& step_shift) {
+    if (!step_shift && !is_lasting(step_shift.error())) return std::unexpected(step_shift.error());
+    made_.places.emplace_back(family,
+                              step_shift ? std::optional(SeriesPlace{.step_shift = *step_shift}) : std::nullopt);
+    return {};
+  }
+
+  Result<Made> finish() && {
+    std::vector<SeriesPlace> places;
+    made_.bytes = TH_TRY(std::move(writer_).finish(places));
+    for (auto next = places.begin(); auto& [family, place] : made_.places) {
+      if (!place) continue;
+      next->step_shift = place->step_shift;
+      place = *next++;
+    }
+    return std::move(made_);
+  }
+
+ private:
+  SeriesWriter writer_;
+  Made made_;
+};
+
+// The recipes that share their cells, as they have one function and one layout.
+std::vector<std::vector<Recipe>> by_function(std::span<const Recipe> recipes) {
+  std::map<std::pair<Digest, std::uint64_t>, std::vector<Recipe>> groups;
+  for (const Recipe& recipe : recipes)
+    groups[{recipe.function(), recipe.layout != nullptr ? recipe.layout->edition() : 0}].push_back(recipe);
+  std::vector<std::vector<Recipe>> all;
+  for (auto& [function, alike] : groups) all.push_back(std::move(alike));
+  return all;
+}
+
+// One function's pass over a block, filter by filter from the narrowest. A filter that passes all the rows of an
+// earlier one starts from its steps, so that of `amount >= 500` reads only the rows below 800 if that is a filter too.
+class FunctionPass final : EmitSink {
+ public:
+  FunctionPass(const Limits& limits, BlockRows& block, const Recipe& any)
+      : limits_(limits), block_(block), layout_(any.layout), cells_(cells_for(any.stage(), any.layout)) {}
+
+  // Returns the shift of its steps.
+  Result<std::uint8_t> make(const Recipe& recipe, const Mask& mask, std::uint64_t seed, SeriesWriter& writer) {
+    Result<> added;
+    do {
+      made_ = {.mask = &mask, .shift = shift_for(recipe)};
+      added = add_rows(recipe);
+      if (Totals unwanted(nullptr); !added) cells_.drain(1, unwanted.sums, unwanted.peaks);
+    } while (!added && added.error().reason == kLongerSteps);
+    TH_TRY(added);
+    TH_TRY(writer.add(seed, cells_, made_.steps, layout_, /*fine=*/false));
+    if (bases_.size() == kMostBases) bases_.pop_back();
+    return bases_.emplace_front(std::move(made_)).shift;
+  }
+
+ private:
+  struct Steps {
+    const Mask* mask = nullptr;
+    std::uint8_t shift = 0;
+    std::vector<Totals> steps;
+  };
+
+  std::uint8_t shift_for(const Recipe& recipe) const {
+    const bool is_filtered = !recipe.job().inputs[0].filters.empty();
+    const bool has_tops = layout_ != nullptr && layout_->cells() > 0;
+    const std::uint32_t steps = !has_tops ? kSteps : is_filtered ? kStepsOfAFilteredTop : kStepsOfATop;
+    const std::size_t usual = recipe.family->by_blocks ? block_.rows() : limits_.block_rows / steps;
+    // A small `block_rows` scales all sizes down.
+    const std::size_t for_cells = (cells_.size() * kRowsOfACell + (has_tops ? layout_->cells() : 0)) *
+                                  std::min(limits_.block_rows, Limits().block_rows) / Limits().block_rows;
+    const std::size_t rows = std::min<std::size_t>(std::max(usual, for_cells), block_.rows());
+    return std::bit_width(std::max<std::size_t>(rows, kLeastStepRows) - 1);
+  }
+
+  // Returns the rows that are left.
+  Result<std::vector<std::uint32_t>> start_from_a_base() {
+    made_.steps.assign(((block_.rows() - 1) >> made_.shift) + 1, Totals(layout_));
+    const auto base = std::ranges::find_if(
+        bases_, [&](const Steps& each) { return each.shift <= made_.shift && is_subset(*each.mask, *made_.mask); });
+    if (base == bases_.end()) return block_.list(*made_.mask);
+    for (std::size_t step = 0; step < base->steps.size(); ++step)
+      TH_TRY(made_.steps[step >> (made_.shift - base->shift)].add(base->steps[step]));
+    Mask rest(made_.mask->size());
+    std::ranges::transform(*made_.mask, *base->mask, rest.begin(), std::bit_xor());
+    return block_.list(rest);
+  }
+
+  Result<> add_rows(const Recipe& recipe) {
+    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base());
+    if (rows.empty()) return {};
+    std::vector<Portions::Portion> portions;
+    for (auto begin = rows.begin(); portions.size() < made_.steps.size(); begin += std::ssize(portions.back()))
+      portions.emplace_back(begin, std::lower_bound(begin, rows.end(), (portions.size() + 1) << made_.shift));
+    step_ = made_.steps.begin();
+    const auto end_step = [&](std::uint32_t matched) -> Result<> {
+      step_->rows += matched;
+      cells_.drain(1, step_->sums, step_->peaks);
+      ++step_;
+      if (shift_for(recipe) > made_.shift) return fail(Code::budget, kLongerSteps, "the records have grown");
+      return {};
+    };
+    Portions source(portions, end_step);
+    const Job& job = recipe.job();
+    TH_TRY(source.open(block_, job.inputs[0].columns));
+    Allowance allowance{.budget = job.budget, .time_left = limits_.longest_deadline, .logs = false};
+    allowance.budget.rows = std::max<std::uint64_t>(job.budget.rows, block_.rows());
+    TH_TRY(recipe.family->program->run_shaped(job.stage, job.args, source, *this, allowance));
+    TH_ENSURE(step_ == made_.steps.end(), "the function took all the steps of a block");
+    return {};
+  }
+
+  Result<> add(const Emitted& emitted) override {
+    TH_ENSURE(step_ != made_.steps.end(), "a function emits only for the rows that it was given");
+    TH_TRY(cells_.add(emitted));
+    if (cells_.size() > Cells::kMostStored) return fail(Code::budget, "keys", "the tallies are too large");
+    return step_->tops ? step_->tops->add(emitted, 1) : Result<>();
+  }
+  bool takes_pairs() const override { return true; }
+
+  const Limits& limits_;
+  BlockRows& block_;
+  const TopLayout* const layout_;
+  Cells cells_;
+  std::list<Steps> bases_;  // The widest first.
+  Steps made_;
+  std::vector<Totals>::iterator step_;
+};
+
+Result<std::uint8_t> add_up(std::uint64_t name, std::span<const Node* const> members, const Recipe& recipe,
+                            rows::OpenFiles& files, SeriesWriter& writer) {
+  Cells cells = cells_for(recipe.stage(), recipe.layout);
+  SeriesReader reader(cells, files, nullptr);
+  std::vector<Totals> totals;
+  Bytes buffer;
+  for (const Node* member : members) {
+    const Series* const series = member != nullptr ? member->find(recipe.id) : nullptr;
+    if (series == nullptr || !series->file) return fail(Code::failed, "no_sums", "a member has no sums");
+    Totals& own = totals.emplace_back(recipe.layout);
+    const rows::Run all{0, series->place.members};
+    own.rows = TH_TRY(reader.add(*series, all, 1, own.sums, own.tops ? &*own.tops : nullptr));
+    own.peaks.resize(cells.peaks(), kNoPeak);
+    TH_TRY(reader.peaks(*series, buffer)).raise(all, own.peaks);
+  }
+  TH_TRY(writer.add(seed_of(recipe.id, name), cells, totals, recipe.layout, /*fine=*/true));
+  return 0;
+}
+
+}  // namespace
+
+Result<Made> make_block(const Limits& limits, const rows::Block& block, const rows::Shape& shape,
+                        std::span<const Recipe> recipes) {
+  const rows::Segment all{.block = block.shared_from_this(), .rows = block.summary().rows};
+  BlockRows rows(all, shape, /*edition=*/1);
+  std::map<Digest, std::pair<std::uint32_t, Mask>> masks;  // By filters, with their numbers of rows.
+  for (const Recipe& recipe : recipes) {
+    auto& [count, mask] = masks[recipe.family->item->key.filters];
+    if (!mask.empty()) continue;
+    mask = TH_TRY(rows.mask_of(recipe.job().inputs[0].filters));
+    count = rows::count_mask(all.rows, mask.data());
+  }
+  const auto mask_of = [&](const Recipe& recipe) -> auto& { return masks.at(recipe.family->item->key.filters); };
+  Collector made;
+  for (std::vector<Recipe>& alike : by_function(recipes)) {
+    std::ranges::stable_sort(alike, {}, [&](const Recipe& recipe) { return mask_of(recipe).first; });
+    FunctionPass pass(limits, rows, alike[0]);
+    for (const Recipe& recipe : alike) {
+      const std::uint64_t seed = seed_of(recipe.id, block.summary().sum);
+      TH_TRY(made.note(recipe.id, pass.make(recipe, mask_of(recipe).second, seed, made.writer())));
+    }
+  }
+  return std::move(made).finish();
+}
+
+Result<Made> make_above(std::uint64_t name, std::span<const Node* const> members, std::span<const Recipe> recipes,
+                        rows::OpenFiles& files) {
+  Collector made;
+  for (const Recipe& recipe : recipes)
+    TH_TRY(made.note(recipe.id, add_up(name, members, recipe, files, made.writer())));
+  return std::move(made).finish();
+}
+
+}  // namespace th::sums

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "rows/version/table_version.h"
+#include "shard/sums/family.h"
+#include "shard/sums/index.h"
+
+// Makes the series of one node for some families. It blocks, and may run guests. An error is one that may pass, such as
+// a lack of memory. A family whose function fails, or whose tallies are too large, just gets no place.
+namespace th::sums {
+
+struct Made {
+  Bytes bytes;                                                               // Of a SumsFile.
+  std::vector<std::pair<std::uint64_t, std::optional<SeriesPlace>>> places;  // For each family.
+};
+
+// From all of a block's rows, dead ones too. The shape is the table's.
+Result<Made> make_block(const Limits& limits, const rows::Block& block, const rows::Shape& shape,
+                        std::span<const Recipe> recipes);
+
+// From the last records of the members, of which some may be null.
+Result<Made> make_above(std::uint64_t name, std::span<const Node* const> members, std::span<const Recipe> recipes,
+                        rows::OpenFiles& files);
+
+inline Cells cells_for(const abi::Stage& stage, const TopLayout* layout) {
+  return {stage, [layout](std::uint32_t tally) { return layout != nullptr && layout->has(tally); }};
+}
+
+}  // namespace th::sums

@@ -1,0 +1,210 @@
+#include "shard/sums/reading.h"
+
+#include "base/check.h"
+#include "base/ensure.h"
+#include "base/limits.h"
+#include "rows/block/block_cache.h"
+#include "shard/sums/maker.h"
+
+namespace th::sums {
+namespace {
+
+constexpr std::uint32_t kRoles = 4;
+
+Role role_of(Edges::Tag tag) { return static_cast<Role>(tag % kRoles); }
+
+}  // namespace
+
+Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, const TopLayout* layout,
+                 std::span<const rows::TableVersion* const> tables,
+                 std::span<const std::shared_ptr<const Cover>> covers, rows::Misses& misses)
+    : env_(env),
+      setup_(setup),
+      window_(subject.window),
+      family_(family_id(subject.key, layout)),
+      tables_(tables),
+      covers_(covers),
+      misses_(misses),
+      edges_(setup.job.inputs[0], misses),
+      cells_(cells_for(setup.program->manifest().stages[setup.job.stage], layout)),
+      tallied_(tables.size()),
+      charged_until_(env.loop.now()) {
+  if (layout != nullptr && !layout->tops().empty()) tops_.emplace(setup, *layout);
+  const auto any = std::ranges::find_if(tables, [](const auto* table) { return !table->layout->segments.empty(); });
+  if (any != tables.end()) reader_.emplace(cells_, (*any)->layout->segments[0].block->cache().open_files(), &misses);
+}
+
+void Reading::charge(std::size_t shard) {
+  const Instant now = env_.loop.now();
+  tallied_[shard].worked += now - std::exchange(charged_until_, now);
+}
+
+// Without peaks only the sign matters, and rows with one tag share their chunks.
+Edges::Tag Reading::tag_of(std::size_t shard, Role role) const {
+  return shard * kRoles + std::to_underlying(cells_.has_peaks() || role == Role::subtracted ? role : Role::live);
+}
+
+Result<rows::Located> Reading::locate(const rows::Block& block, rows::Range window) {
+  return TH_TRY(edges_.locate(block, window)).value_or(rows::Located());
+}
+
+Result<> Reading::plan_shard(std::size_t shard) {
+  const rows::TableVersion& table = *tables_[shard];
+  TH_TRY(edges_.enter(table));
+  const auto located = std::bind_front(&Reading::locate, this);
+  plans_.push_back(TH_TRY(tops_ && tops_->wants_all_rows(shard)
+                              ? WindowPlan::without_sums(*table.layout, window_, located)
+                              : WindowPlan::with_sums(*covers_[shard], family_, window_, located)));
+  for (const auto& [block, rows, orders, role, skipped] : plans_.back().edges)
+    edges_.add(tag_of(shard, role), *block, rows, orders, skipped);
+  edges_.add_memory(tag_of(shard, Role::live), table, window_);
+  charge(shard);
+  return {};
+}
+
+Result<Reading::Cost> Reading::plan() {
+  Cost cost;
+  plans_.reserve(tables_.size());
+  for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
+    TH_TRY(plan_shard(shard));
+    cost.summed_rows += plans_[shard].summed_rows;
+    cost.scanned_rows += plans_[shard].scanned_rows;
+    cost.unmade_rows = std::max(cost.unmade_rows, plans_[shard].unmade_rows);
+    cost.is_asked_to_scan |= tops_ && tops_->wants_all_rows(shard);
+  }
+  return cost;
+}
+
+Result<> Reading::read_peaks(const WindowPlan::Span& span) {
+  const PeakTable table = TH_TRY(reader_->peaks(*span.series, buffer_));
+  peaks_.grow_to(cells_.peaks());
+  table.raise(span.members, peaks_.of(span.role));
+  table.raise(span.sure, peaks_.sure);
+  const std::vector<Part>& members = span.part->members;
+  for (std::uint32_t at = span.members.begin; !members.empty() && at < span.members.end; ++at) {
+    const std::uint32_t first = at;
+    while (at < span.members.end && members[at].is_clean) ++at;
+    if (first < at) table.raise({first, at}, peaks_.sure);
+  }
+  return {};
+}
+
+Result<> Reading::read_spans(std::size_t shard) {
+  TopCells* const tops = tops_ ? &tops_->cells(shard) : nullptr;
+  for (const WindowPlan::Span& span : plans_[shard].spans) {
+    tallied_[shard].rows += TH_TRY(reader_->add(*span.series, span.members, sign_of(span.role), sums_, tops));
+    if (cells_.has_peaks()) TH_TRY(read_peaks(span));
+  }
+  charge(shard);
+  return {};
+}
+
+// The reads of all shards are made together, and their time is divided by the shards' rows.
+Result<> Reading::read_edges() {
+  TH_TRY(edges_.fetch());
+  const Instant now = env_.loop.now();
+  const Duration took = now - std::exchange(charged_until_, now);
+  const auto all_rows = static_cast<std::int64_t>(edges_.listed_rows() + 1);
+  for (std::size_t shard = 0; shard < plans_.size(); ++shard)
+    tallied_[shard].worked += took * static_cast<std::int64_t>(plans_[shard].scanned_rows) / all_rows;
+  return misses_.empty() ? run_function() : Result<>();
+}
+
+Result<> Reading::run_function() {
+  if (edges_.listed_rows() == 0) return {};
+  const Job& job = setup_.job;
+  // It may get dead rows, whose lines nobody should see.
+  const Allowance whole{job.budget, setup_.deadline - env_.loop.now(), /*logs=*/false, setup_.withdrawn.get()};
+  TH_TRY(setup_.program->run_shaped(job.stage, job.args, *this, *this,
+                                    setup_.dear ? whole : whole.cut_to(Scheduler::kLongTask)));
+  end_tag();
+  return {};
+}
+
+void Reading::end_tag() {
+  if (!fed_) return;
+  const Edges::Tag tag = *std::exchange(fed_, std::nullopt);
+  Tallied& tallied = tallied_[tag / kRoles];
+  tallied.read_rows += edges_.fed_rows(tag);
+  if (SumCells unwanted; searched_ != nullptr) {
+    cells_.drain(1, unwanted, *searched_);
+  } else {
+    tallied.rows += sign_of(role_of(tag)) * static_cast<std::int64_t>(edges_.fed_rows(tag));
+    cells_.drain(sign_of(role_of(tag)), sums_, peaks_.of(role_of(tag)));
+  }
+  charge(tag / kRoles);
+}
+
+Result<bool> Reading::next_partition() {
+  end_tag();
+  return edges_.next_partition();
+}
+
+Result<std::uint32_t> Reading::next_chunk(std::uint32_t input, std::span<std::byte> buffer) {
+  const std::uint32_t rows = TH_TRY(edges_.next_chunk(input, buffer));
+  if (rows > 0) fed_ = edges_.tag();
+  return rows;
+}
+
+Result<> Reading::add(const Emitted& emitted) {
+  TH_ENSURE(fed_, "a function emits only for the rows that it was given");
+  TH_TRY(cells_.add(emitted));
+  return tops_ && searched_ == nullptr ? tops_->add(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles) : Result<>();
+}
+
+Result<PeakCells> Reading::settle_peaks() {
+  PeakSearch search(cells_, std::move(peaks_));
+  for (std::size_t shard = 0; shard < tables_.size() && !search.is_settled(); ++shard) {
+    TH_PROBE("sums.peak_in_doubt");
+    const auto scan = [&](const WindowPlan::Edge& edge, PeakCells& peaks) -> Result<> {
+      edges_.clear();
+      TH_TRY(edges_.enter(*tables_[shard]));
+      edges_.add(tag_of(shard, edge.role), *edge.block, edge.rows, edge.orders, edge.skipped);
+      TH_TRY(edges_.fetch());
+      searched_ = &peaks;
+      return misses_.empty() ? run_function() : Result<>();
+    };
+    TH_TRY(search.search(*covers_[shard], family_, window_, *reader_, std::bind_front(&Reading::locate, this), scan));
+    charge(shard);
+  }
+  return std::move(search).finish();
+}
+
+Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
+  const Job& job = setup_.job;
+  OrderRun::Outcome outcome{.dear = setup_.dear, .reused = true};
+  outcome.details.reserve(tallied_.size());
+  for (const auto& [rows, read_rows, worked] : tallied_) {
+    TH_ENSURE(rows >= 0, "no more rows of a partition were subtracted than added");
+    const auto matched = static_cast<std::uint64_t>(rows);
+    // A route that lowers the cap is held to it for all the rows that match.
+    if (job.budget.rows < env_.limits.default_budget.rows && matched > job.budget.rows)
+      return fail(Code::budget, "rows", "more than {} rows match in one partition", job.budget.rows);
+    outcome.details.push_back({.index = setup_.shards[outcome.details.size()].version->index(),
+                               .rows = matched,
+                               .run_us = static_cast<std::uint64_t>(worked.count()),
+                               .served = Served::sums,
+                               .read_rows = read_rows});
+    outcome.cached_rows += matched - std::min(matched, read_rows);
+  }
+  Bytes bytes = TH_TRY(cells_.partial(sums_, peaks, job.ranks));
+  if (tops_) {
+    outcome.disclosure = TH_TRY(tops_->finish(std::move(bytes)));
+    return outcome;
+  }
+  Partial partial;
+  TH_TRY(partial.add(std::move(bytes), job.budget));
+  outcome.disclosure = TH_TRY(std::move(partial).disclose(setup_.order.sources, job.budget, job.forecast));
+  return outcome;
+}
+
+Result<std::optional<OrderRun::Outcome>> Reading::run() {
+  for (std::size_t shard = 0; shard < plans_.size(); ++shard) TH_TRY(read_spans(shard));
+  TH_TRY(read_edges());
+  if (!misses_.empty()) return std::nullopt;
+  const PeakCells peaks = TH_TRY(settle_peaks());
+  if (!misses_.empty()) return std::nullopt;
+  return TH_TRY(conclude(peaks));
+}
+
+}  // namespace th::sums

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "shard/sums/edges.h"
+#include "shard/sums/menu.h"
+#include "shard/sums/peak_search.h"
+#include "shard/sums/top_sum.h"
+
+namespace th::sums {
+
+// One try at one order: plans each partition's window, reads its records and edges, and adds them up. It keeps nothing
+// for other orders. One thread.
+class Reading final : RowSource, EmitSink {
+ public:
+  struct Cost {
+    std::uint64_t summed_rows = 0;
+    std::uint64_t scanned_rows = 0;
+    std::uint64_t unmade_rows = 0;  // See WindowPlan.
+    bool is_asked_to_scan = false;  // The second round of a top wants all the rows of some partition.
+  };
+
+  // All outlive it. The tables and covers are by shard, and the layout may be null.
+  Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, const TopLayout* layout,
+          std::span<const rows::TableVersion* const> tables, std::span<const std::shared_ptr<const Cover>> covers,
+          rows::Misses& misses);
+
+  bool has_tops() const { return tops_.has_value(); }
+  Result<Cost> plan();
+  // After plan(). Nothing if a read has missed. All that the plans need have then been asked of the disk.
+  Result<std::optional<OrderRun::Outcome>> run();
+
+ private:
+  // Of one shard.
+  struct Tallied {
+    std::int64_t rows = 0;
+    std::uint64_t read_rows = 0;
+    Duration worked{};
+  };
+
+  Result<rows::Located> locate(const rows::Block& block, rows::Range window);
+  Edges::Tag tag_of(std::size_t shard, Role role) const;
+  Result<> plan_shard(std::size_t shard);
+  Result<> read_spans(std::size_t shard);
+  Result<> read_peaks(const WindowPlan::Span& span);
+  Result<> read_edges();
+  Result<> run_function();
+  Result<PeakCells> settle_peaks();
+  Result<OrderRun::Outcome> conclude(const PeakCells& peaks);
+  void charge(std::size_t shard);
+  void end_tag();
+
+  Result<bool> next_partition() override;
+  Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
+  Result<> add(const Emitted& emitted) override;
+  bool takes_pairs() const override { return true; }
+
+  Env& env_;
+  const OrderRun::Setup& setup_;
+  const rows::Range window_;
+  const std::uint64_t family_;
+  const std::span<const rows::TableVersion* const> tables_;
+  const std::span<const std::shared_ptr<const Cover>> covers_;
+  rows::Misses& misses_;
+  Edges edges_;
+  Cells cells_;
+  std::optional<SeriesReader> reader_;  // Unless no partition has a block.
+  std::optional<TopSum> tops_;
+  std::vector<WindowPlan> plans_;
+  std::vector<Tallied> tallied_;
+  Instant charged_until_;
+  std::optional<Edges::Tag> fed_;  // That of the rows which the cells hold.
+  PeakCells* searched_ = nullptr;  // If set, only the peaks of rows count, and go here.
+  SumCells sums_;
+  SeenPeaks peaks_;
+  Bytes buffer_;
+};
+
+}  // namespace th::sums

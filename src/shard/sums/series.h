@@ -1,0 +1,147 @@
+#pragma once
+
+// The bytes of a series, and where they lie. See docs/formats/sums.md.
+
+#include <absl/container/node_hash_map.h>
+
+#include "rows/block/misses.h"
+#include "rows/block/open_files.h"
+#include "rows/column/packed.h"
+#include "shard/sums/cells.h"
+#include "shard/sums/top_cells.h"
+
+namespace th::sums {
+
+// The reason of the error for a file of sums that cannot be read.
+inline constexpr const char* kDamagedSums = "damaged_sums";
+
+// Holds the series that one pass made of one node: a file, or its image in memory. Safe from any thread.
+class SumsFile {
+ public:
+  explicit SumsFile(Bytes image) : size_bytes_(image.size()), image_(std::move(image)) {}
+  SumsFile(Env& env, std::string path, std::uint64_t number, std::uint64_t size_bytes)
+      : env_(&env), path_(std::move(path)), number_(number), size_bytes_(size_bytes) {}
+
+  bool is_on_disk() const { return env_ != nullptr; }
+  std::uint64_t number() const { return number_; }
+  std::uint64_t size_bytes() const { return size_bytes_; }
+  // Once a read has failed. Its series then count as missing, and are made again.
+  bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
+
+ private:
+  friend class SeriesReader;
+
+  Env* const env_ = nullptr;
+  const std::string path_;
+  const std::uint64_t number_ = 0;
+  const std::uint64_t size_bytes_;
+  const Bytes image_;
+  mutable rows::OpenFile open_;
+  mutable std::atomic<bool> is_damaged_ = false;
+};
+
+// Where a series lies in its file. Stored in the index.
+struct SeriesPlace {
+  std::uint64_t seed = 0;  // Of its checksums.
+  std::uint64_t legend_sum = 0;
+  std::uint32_t members = 0;
+  std::uint32_t first_offset = 0;  // These three are of all records but the last.
+  std::uint32_t stride_bytes = 0;
+  std::uint32_t record_bytes = 0;
+  std::uint32_t last_offset = 0;  // The last record is followed by the legend and the peaks.
+  std::uint32_t last_bytes = 0;
+  std::uint32_t legend_bytes = 0;
+  std::uint32_t peaks_bytes = 0;
+  std::uint8_t sum_width = 1;
+  std::uint8_t peak_width = 1;
+  std::uint8_t step_shift = 0;  // In a block, a step has 2 ^ this rows.
+};
+
+struct Series {
+  bool is_usable() const { return file && !file->is_damaged(); }
+
+  std::uint64_t family = 0;
+  std::shared_ptr<const SumsFile> file;  // Null if the function failed on these rows, or its tallies are too large.
+  SeriesPlace place;
+};
+
+// What some rows come to.
+struct Totals {
+  explicit Totals(const TopLayout* layout) {
+    if (layout != nullptr) tops.emplace(*layout);
+  }
+  Result<> add(const Totals& more);
+
+  std::int64_t rows = 0;
+  SumCells sums;
+  PeakCells peaks;
+  std::optional<TopCells> tops;
+};
+
+// Lays out the series of one file. One thread.
+class SeriesWriter {
+ public:
+  // With `fine`, no record rounds its tops. The last one never does.
+  Result<> add(std::uint64_t seed, const Cells& cells, std::span<const Totals> members, const TopLayout* tops,
+               bool fine);
+  // The places are in the order of the successful calls of add().
+  Result<Bytes> finish(std::vector<SeriesPlace>& places) &&;
+
+ private:
+  struct Added {
+    SeriesPlace place;
+    Bytes records;  // All but the last, without padding or checksums.
+    std::vector<std::uint32_t> ends;
+    Bytes tail;
+  };
+
+  std::vector<Added> added_;
+};
+
+// Each member's own peaks.
+class PeakTable {
+ public:
+  PeakTable(abi::Ints values, std::span<const std::uint32_t> cells) : values_(values), cells_(cells) {}
+
+  // `peaks` has all cells.
+  void raise(rows::Run members, PeakCells& peaks) const;
+  bool beats(std::uint32_t member, const PeakCells& peaks) const;
+
+ private:
+  abi::Ints values_;
+  std::span<const std::uint32_t> cells_;
+};
+
+// Reads series into the cells of one order or one making, and checks all that it reads. A failed read marks its file as
+// damaged, and gives Code::corrupt. One thread.
+class SeriesReader {
+ public:
+  // All outlive it. Without `misses` it waits for the disk. With them, what is missed adds nothing.
+  SeriesReader(Cells& cells, rows::OpenFiles& files, rows::Misses* misses)
+      : cells_(cells), files_(files), misses_(misses) {}
+
+  // Adds or subtracts the sums of these members, and returns their rows. `tops` may be null.
+  Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops);
+  // The table lies in `buffer`. It is empty after a miss.
+  Result<PeakTable> peaks(const Series& series, Bytes& buffer);
+
+ private:
+  // Nothing after a miss.
+  using Piece = std::optional<std::string_view>;
+
+  Result<std::int64_t> add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums,
+                                  TopCells* tops);
+  Result<const Legend*> legend_of(const Series& series);
+  Result<Piece> read_sealed(const Series& series, std::uint64_t offset, std::uint32_t size_bytes, std::uint32_t number,
+                            Bytes& buffer);
+  Result<Piece> read(const Series& series, std::uint64_t offset, std::uint32_t size_bytes, Bytes& buffer);
+  static std::unexpected<Error> damaged(const Series& series);
+
+  Cells& cells_;
+  rows::OpenFiles& files_;
+  rows::Misses* const misses_;
+  absl::node_hash_map<std::uint64_t, Legend> legends_;  // By checksum.
+  Bytes buffer_;
+};
+
+}  // namespace th::sums

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "shard/sums/table_sums.h"
+
+namespace th::sums {
+
+// The stored sums of one node's replicas. Safe from any thread. All but size_bytes() and tables() may block.
+class Shelf {
+ public:
+  using Name = std::pair<PartitionId, TableId>;
+
+  explicit Shelf(Env& env) : env_(env), counters_(env) {}
+
+  // The first time, it reads what the disk has.
+  std::shared_ptr<TableSums> open(Name name);
+  // Removes its files.
+  Result<> drop(Name name);
+
+  // Those that are open.
+  std::vector<Name> tables() const;
+  // Those that have a folder.
+  Result<std::vector<Name>> stored_tables() const;
+  // Of the files of those that are open.
+  std::uint64_t size_bytes() const;
+
+ private:
+  std::shared_ptr<TableSums> find_or_add(Name name);
+  bool lags(std::uint64_t earlier, std::uint64_t later) const;
+
+  Env& env_;
+  const Counters counters_;
+  mutable std::mutex mutex_;
+  std::map<Name, std::shared_ptr<TableSums>> tables_;
+};
+
+}  // namespace th::sums

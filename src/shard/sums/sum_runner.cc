@@ -1,0 +1,173 @@
+#include "shard/sums/sum_runner.h"
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "base/limits.h"
+#include "base/log.h"
+#include "base/metrics.h"
+#include "rows/scan/row_selector.h"
+#include "shard/run/stage_run.h"
+
+namespace th::sums {
+namespace {
+
+// Each parking is twice as long. After the last, the order waits for the disk among the dear ones.
+constexpr Duration kFirstParking = 500us;
+constexpr int kMostParkings = 3;
+// Each try that meets damage has one file less to meet it in.
+constexpr int kMostTries = 16;
+// About half of Scheduler::kLongTask.
+constexpr std::uint64_t kDearRows = 2'000'000;
+
+std::optional<Served> reason_against(const OrderRun::Setup& setup) {
+  if (!can_reuse(*setup.program, setup.job)) return Served::shape;
+  if (setup.order.targets.keys) return Served::keys;
+  const auto table_of = [&](const OrderRun::Shard& shard) { return shard.version->find(setup.job.inputs[0].table); };
+  if (!std::ranges::all_of(setup.shards, table_of)) return Served::failed;
+  if (rows::indexed_filter(*table_of(setup.shards[0])->layout->shape, setup.job.inputs[0].filters) != nullptr)
+    return Served::index;
+  if (setup.counted || setup.most_keys != SIZE_MAX) return Served::too_costly;
+  return std::nullopt;
+}
+
+// The newest that all partitions have completed, or else the newest.
+const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts, const SumsKey& key,
+                               std::span<const std::shared_ptr<const Cover>> covers) {
+  for (const auto& layout : layouts.size() > 1 ? layouts : layouts.first(0)) {
+    const std::uint64_t family = family_id(key, layout.get());
+    if (std::ranges::all_of(covers, [&](const auto& cover) { return cover->index->complete.contains(family); }))
+      return layout.get();
+  }
+  return layouts.empty() ? nullptr : layouts[0].get();
+}
+
+}  // namespace
+
+SumRunner::SumRunner(Env& env, Scheduler& scheduler, std::function<void(Setup, Done)> run_on_all_rows)
+    : env_(env),
+      scheduler_(scheduler),
+      run_on_all_rows_(std::move(run_on_all_rows)),
+      shelf_(env),
+      orders_(env.metrics.counter("sums_orders_total", "Orders that were answered from stored sums")),
+      scans_(env.metrics.counter("sums_scans_total", "Orders that stored sums might have served, and that scanned")),
+      parkings_(env.metrics.counter("sums_parkings_total", "Times that an order was parked for the disk")),
+      damage_(env.metrics.counter("sums_damage_total", "Damaged or missing files of sums that orders met")) {}
+
+void SumRunner::attach(Demand& demand, GetMenu menu) {
+  demand_ = &demand;
+  menu_ = std::move(menu);
+}
+
+bool SumRunner::draws(const Setup& setup) const {
+  const std::uint32_t percent = env_.limits.stored_sums_percent;
+  return percent >= 100 || (percent > 0 && checksum(encode(setup.job.inputs)) % 100 < percent);
+}
+
+void SumRunner::run(Setup setup, Done done, bool is_rehearsal) {
+  if (const std::optional<Served> reason = demand_ != nullptr ? reason_against(setup) : Served::off) {
+    setup.served = *reason;
+    return run_on_all_rows_(std::move(setup), std::move(done));
+  }
+  submit(std::make_unique<Pending>(std::move(setup), std::move(done), is_rehearsal));
+}
+
+void SumRunner::submit(std::unique_ptr<Pending> pending) {
+  const Setup& setup = pending->setup;
+  const bool is_dear = setup.dear || pending->parkings > kMostParkings;
+  scheduler_.submit(setup.job.flow, setup.turn(), {}, is_dear ? Scheduler::Place::dear : Scheduler::Place::back,
+                    [this, pending = std::move(pending)]() mutable {
+                      Verdict verdict = attempt(*pending);
+                      env_.loop.post([this, pending = std::move(pending), verdict = std::move(verdict)]() mutable {
+                        conclude(std::move(pending), std::move(verdict));
+                      });
+                    });
+}
+
+SumRunner::Verdict SumRunner::attempt(Pending& pending) {
+  const Instant began = env_.loop.now();
+  // The run on all rows refuses it at once.
+  if (pending.setup.is_withdrawn() || began >= pending.setup.deadline) return Served::failed;
+  rows::Misses misses;
+  if (pending.parkings > kMostParkings) misses.be_patient();
+  Result<Verdict> verdict = Served::failed;
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    verdict = attempt(pending, misses);
+    if (verdict || verdict.error().reason != kDamagedSums) break;
+    TH_PROBE("sums.damage_met");
+    damage_.Increment();
+  }
+  pending.worked += env_.loop.now() - began;
+  if (!misses.empty()) return Again::after_the_disk;
+  if (verdict) return *std::move(verdict);
+  // A scan gives the right answer, so the caller hears nothing of it.
+  if (verdict.error().code == Code::internal) log::error("{}: please report this", verdict.error().detail);
+  TH_PROBE("sums.order_failed");
+  return Served::failed;
+}
+
+Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& misses) {
+  const Setup& setup = pending.setup;
+  const TableId table = setup.job.inputs[0].table;
+  absl::InlinedVector<const rows::TableVersion*, 8> tables;
+  for (const OrderRun::Shard& shard : setup.shards) tables.push_back(shard.version->find(table));
+  const Subject subject =
+      TH_TRY(subject_of(*setup.program, setup.job, *tables[0]->layout->shape, setup.deadline - env_.loop.now()));
+  const auto count = [&](bool lacked) {
+    if (!std::exchange(pending.is_counted, true)) demand_->count(setup.job, subject, tables, lacked);
+  };
+  const std::shared_ptr<const Menu> menu = menu_();
+  const Menu::Item item = menu->find(subject.key);
+  const auto& layouts = menu->layouts_of(subject.key.function);
+  if (!item || (item->has_tops() && layouts.empty())) {
+    count(/*lacked=*/true);
+    return Served::first_call;
+  }
+  Columns columns;
+  add_columns(item->job.inputs[0], columns);
+  absl::InlinedVector<std::shared_ptr<const Cover>, 8> covers;
+  for (std::size_t shard = 0; shard < tables.size(); ++shard) {
+    const PartitionId partition = setup.order.targets.partitions[setup.shards[shard].position];
+    covers.push_back(TH_TRY(shelf_.open({partition, table})->cover(*tables[shard], columns, misses)));
+  }
+  if (!misses.empty()) return Again::after_the_disk;
+  const TopLayout* const layout = choose_layout(layouts, subject.key, covers);
+  if (layout != nullptr && !layout->tops().empty() && TopSum::is_refused(setup)) return Served::too_costly;
+
+  Reading reading(env_, setup, subject, layout, tables, covers, misses);
+  const Reading::Cost cost = TH_TRY(reading.plan());
+  count(/*lacked=*/cost.unmade_rows > env_.limits.block_rows / 16);
+  // A scan has all the workers, and adds large tallies up faster.
+  const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
+  if (cost.scanned_rows > std::max(cost.summed_rows, few_rows) && !cost.is_asked_to_scan)
+    return cost.unmade_rows > 0 ? Served::first_call : Served::too_costly;
+  if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
+  std::optional<OrderRun::Outcome> outcome = TH_TRY(reading.run());
+  return outcome ? Verdict(*std::move(outcome)) : Again::after_the_disk;
+}
+
+void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
+  if (auto* outcome = std::get_if<OrderRun::Outcome>(&verdict)) {
+    orders_.Increment();
+    outcome->worked = pending->worked;
+    return pending->done(std::move(*outcome));
+  }
+  if (const auto* reason = std::get_if<Served>(&verdict)) {
+    if (pending->is_rehearsal) {
+      return pending->done({.disclosure = fail(Code::deadline, "slow_partitions", "the sums are yet to be made"),
+                            .details = std::vector<CoveredDetail>(pending->setup.shards.size())});
+    }
+    scans_.Increment();
+    pending->setup.served = *reason;
+    return run_on_all_rows_(std::move(pending->setup), std::move(pending->done));
+  }
+  if (std::get<Again>(verdict) == Again::as_dear) {
+    pending->setup.dear = true;
+    return submit(std::move(pending));
+  }
+  TH_PROBE("sums.order_parked");
+  parkings_.Increment();
+  const Duration pause = kFirstParking * (1 << pending->parkings++);
+  env_.loop.start_timer(pause, [this, pending = std::move(pending)]() mutable { submit(std::move(pending)); });
+}
+
+}  // namespace th::sums

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "shard/sums/menu_demand.h"
+#include "shard/sums/reading.h"
+#include "shard/sums/shelf.h"
+
+namespace th::sums {
+
+// Answers the orders of `row` stages from stored sums (docs/formats/sums.md). Each has one plan, and one fallback: a
+// run on all its rows. An order whose reads miss the page cache is parked, and holds no thread. Loop thread only.
+class SumRunner {
+ public:
+  using Setup = OrderRun::Setup;
+  using Done = Fn<void(OrderRun::Outcome)>;
+  // Called on any thread.
+  using GetMenu = std::function<std::shared_ptr<const Menu>()>;
+
+  SumRunner(Env& env, Scheduler& scheduler, std::function<void(Setup, Done)> run_on_all_rows);
+
+  // Before the first order. Until then nothing has sums. The demand outlives it.
+  void attach(Demand& demand, GetMenu menu);
+  Shelf& shelf() { return shelf_; }
+
+  // Whether the order is of the share that Limits::stored_sums_percent gives to this path. All hosts draw alike.
+  bool draws(const Setup& setup) const;
+  // Calls `done` on the loop, later. A rehearsal is no demand, and is refused if it lacks sums.
+  void run(Setup setup, Done done, bool is_rehearsal = false);
+
+ private:
+  struct Pending {
+    Setup setup;
+    Done done;
+    bool is_rehearsal = false;
+    bool is_counted = is_rehearsal;
+    int parkings = 0;
+    Duration worked{};
+  };
+  enum class Again : std::uint8_t { as_dear, after_the_disk };
+  using Verdict = std::variant<OrderRun::Outcome, Served, Again>;
+
+  void submit(std::unique_ptr<Pending> pending);
+  Verdict attempt(Pending& pending);
+  Result<Verdict> attempt(Pending& pending, rows::Misses& misses);
+  void conclude(std::unique_ptr<Pending> pending, Verdict verdict);
+
+  Env& env_;
+  Scheduler& scheduler_;
+  std::function<void(Setup, Done)> run_on_all_rows_;
+  Shelf shelf_;
+  Demand* demand_ = nullptr;
+  GetMenu menu_;
+  prometheus::Counter& orders_;
+  prometheus::Counter& scans_;
+  prometheus::Counter& parkings_;
+  prometheus::Counter& damage_;
+};
+
+}  // namespace th::sums

@@ -1,0 +1,220 @@
+#include "shard/sums/table_sums.h"
+
+#include <absl/strings/numbers.h>
+
+#include "base/check.h"
+#include "base/limits.h"
+#include "base/metrics.h"
+#include "rows/block/block_cache.h"
+#include "rows/index/derived_room.h"
+#include "shard/sums/maker.h"
+
+namespace th::sums {
+namespace {
+
+using Level = Index::Level;
+
+constexpr std::uint32_t kFormat = 1;
+constexpr std::string_view kIndexName = "index";
+constexpr std::string_view kSuffix = ".sums";
+// These take a block some tens of milliseconds.
+constexpr std::size_t kMostFamiliesAtOnce = 128;
+// A restart loses the making of at most this many nodes.
+constexpr std::uint32_t kMostUnsaved = 128;
+
+std::string path_of(const std::string& folder, std::uint64_t number) {
+  return fmt::format("{}/{}{}", folder, number, kSuffix);
+}
+
+}  // namespace
+
+Counters::Counters(Env& env)
+    : blocks_made(env.metrics.counter("sums_blocks_made_total", "Passes over a block that made stored sums")),
+      making_s(env.metrics.counter("sums_making_seconds_total", "Time spent making stored sums")) {}
+
+TableSums::TableSums(Env& env, const Counters& counters, std::string folder, Lags lags)
+    : env_(env), counters_(counters), folder_(std::move(folder)), lags_(std::move(lags)) {}
+
+std::shared_ptr<const Index> TableSums::index() const {
+  const std::lock_guard lock(mutex_);
+  return index_;
+}
+
+// The old index and cover are freed outside the lock.
+void TableSums::publish(Index index) {
+  auto shared = std::make_shared<const Index>(std::move(index));
+  std::shared_ptr<const Cover> outdated;
+  const std::lock_guard lock(mutex_);
+  index_.swap(shared);
+  cover_.swap(outdated);
+}
+
+Result<std::shared_ptr<const Cover>> TableSums::cover(const rows::TableVersion& version,
+                                                      std::span<const ColumnId> columns, rows::Misses& misses) {
+  std::shared_ptr<const Delta> delta = TH_TRY(changes_.at(version, columns, &misses));
+  if (!delta) return nullptr;
+  std::unique_lock lock(mutex_);
+  if (cover_ && cover_->delta == delta && cover_->layout.lock() == version.layout && cover_->index == index_)
+    return cover_;
+  std::shared_ptr<const Index> index = index_;
+  lock.unlock();
+  const auto cover = std::make_shared<const Cover>(std::move(index), version.layout, std::move(delta));
+  std::shared_ptr<const Cover> outdated = cover;
+  lock.lock();
+  cover_.swap(outdated);
+  lock.unlock();
+  return cover;
+}
+
+// A folder that cannot be read is as good as an empty one. The next save() removes what the index does not name.
+void TableSums::load_once() {
+  std::call_once(loaded_, [this] {
+    const std::lock_guard lock(making_);
+    for (const std::string& name : env_.disk.list(folder_).value_or(std::vector<std::string>())) {
+      std::uint64_t number = 0;
+      if (name.ends_with(kSuffix) && absl::SimpleAtoi(name.substr(0, name.size() - kSuffix.size()), &number))
+        on_disk_[number] = 0;
+      last_number_ = std::max(last_number_, number);
+      unsaved_ = 1;
+    }
+    const auto file_of = [this](std::uint64_t number, std::uint64_t size_bytes) -> std::shared_ptr<const SumsFile> {
+      last_number_ = std::max(last_number_, number);
+      if (!on_disk_.contains(number)) return nullptr;
+      size_bytes_ += size_bytes - std::exchange(on_disk_[number], size_bytes);
+      return std::make_shared<const SumsFile>(env_, path_of(folder_, number), number, size_bytes);
+    };
+    const Result<Bytes> bytes = read_sealed(env_.disk, fmt::format("{}/{}", folder_, kIndexName), kFormat);
+    if (!bytes) return;
+    Result<Index> index = Index::decode(*bytes, file_of);
+    if (!index) return;
+    TH_PROBE("sums.index_loaded");
+    publish(*std::move(index));
+  });
+}
+
+Result<> TableSums::discard() {
+  const std::lock_guard lock(making_);
+  is_discarded_ = true;
+  publish({});
+  size_bytes_ = 0;
+  if (TH_TRY(env_.disk.list(folder_)).empty()) return env_.disk.remove(folder_);
+  TH_TRY(env_.disk.remove(folder_));
+  return env_.disk.sync_folder(folder_.substr(0, folder_.rfind('/')));
+}
+
+std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
+  const std::shared_ptr<const Index> known = index();
+  std::vector<Recipe> recipes;
+  for (const Family& family : wish.families) {
+    const TopLayout* const newest = family.layouts.empty() ? nullptr : family.layouts[0].get();
+    const std::uint64_t later = recipes.emplace_back(family_id(family.item->key, newest), &family, newest).id;
+    for (const auto& layout : family.layouts | std::views::drop(1)) {
+      const std::uint64_t earlier = family_id(family.item->key, layout.get());
+      if (known->complete.contains(earlier) && lags_(earlier, later))
+        recipes.push_back({earlier, &family, layout.get()});
+    }
+  }
+  std::ranges::sort(recipes, {}, &Recipe::id);
+  recipes.erase(std::ranges::unique(recipes, {}, &Recipe::id).begin(), recipes.end());
+  return recipes;
+}
+
+Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version, const Wish& wish) {
+  const std::lock_guard lock(making_);
+  if (is_discarded_) return Progress{.is_done = true};
+  const std::vector<Recipe> recipes = recipes_for(wish);
+  Columns columns;
+  for (const Recipe& recipe : recipes) add_columns(recipe.job().inputs[0], columns);
+  const std::shared_ptr<const Delta> delta = TH_TRY(changes_.at(version, columns, nullptr));
+  if (const std::lock_guard guard(mutex_); cover_ && cover_->delta != delta) cover_ = nullptr;
+  const Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
+  const Agenda::Entry* next = nullptr;
+  Progress progress;
+  for (const auto known = index(); const Agenda::Entry& entry : agenda.entries()) {
+    if (Agenda::lacking(*known, entry, recipes).empty()) continue;
+    progress.rows_left += entry.block != nullptr ? entry.block->summary().rows : 0;
+    if (next == nullptr) next = &entry;
+  }
+  if (std::optional<Index> pruned = agenda.prune(*index(), recipes, /*finally=*/next == nullptr)) {
+    if (pruned->files() != index()->files() || pruned->complete != index()->complete) ++unsaved_;
+    publish(*std::move(pruned));
+  }
+  if (next != nullptr && unsaved_ < kMostUnsaved) {
+    std::vector<Recipe> lacked = Agenda::lacking(*index(), *next, recipes);
+    lacked.resize(std::min(lacked.size(), kMostFamiliesAtOnce));
+    TH_TRY(make(*next, lacked, *version.layout));
+    if (next->block != nullptr && !wish.is_led) next->block->pass_by();
+    return progress;
+  }
+  progress.is_done = next == nullptr;
+  if (progress.is_done && index()->complete.size() < recipes.size()) {
+    Index completed = *index();
+    for (const Recipe& recipe : recipes) completed.complete.insert(recipe.id);
+    publish(std::move(completed));
+    ++unsaved_;
+    progress.is_done = false;  // An earlier layout may now go.
+  }
+  TH_TRY(save());
+  return progress;
+}
+
+Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout) {
+  const Instant began = env_.loop.now();
+  Index next = *index();
+  std::vector<const Node*> members;
+  for (const std::uint64_t name : entry.members)
+    members.push_back(next.find(entry.level == Level::crown ? Level::stretch : Level::block, name));
+  Made made = TH_TRY(entry.block != nullptr
+                         ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
+                         : make_above(entry.name, members, recipes, layout.segments[0].block->cache().open_files()));
+  const std::shared_ptr<const SumsFile> file = TH_TRY(store(std::move(made.bytes), entry.in_memory));
+  Node node{entry.name, entry.members};
+  if (const Node* const old = next.find(entry.level, entry.name)) {
+    std::ranges::copy_if(old->series, std::back_inserter(node.series), [&](const Series& series) {
+      return !std::ranges::binary_search(recipes, series.family, {}, &Recipe::id);
+    });
+  }
+  for (const auto& [family, place] : made.places)
+    node.series.push_back(place ? Series{family, file, *place} : Series{family});
+  next.put(entry.level, std::move(node));
+  publish(std::move(next));
+  if (entry.block != nullptr) counters_.blocks_made.Increment();
+  counters_.making_s.Increment(std::chrono::duration<double>(env_.loop.now() - began).count());
+  return {};
+}
+
+// The file is not synced. What a crash takes of it fails its checksum, and is made again.
+Result<std::shared_ptr<const SumsFile>> TableSums::store(Bytes bytes, bool in_memory) {
+  if (in_memory || bytes.empty()) return std::make_shared<const SumsFile>(std::move(bytes));
+  TH_TRY(rows::check_room_for_derived(env_, bytes.size()));
+  if (on_disk_.empty()) TH_TRY(env_.disk.make_folder(folder_));
+  const std::uint64_t number = ++last_number_;
+  on_disk_[number] = bytes.size();
+  size_bytes_ += bytes.size();
+  ++unsaved_;
+  const std::string path = path_of(folder_, number);
+  TH_TRY(TH_TRY(env_.disk.open(path, FileSystem::Mode::create))->write(0, bytes));
+  return std::make_shared<const SumsFile>(env_, path, number, bytes.size());
+}
+
+// Files go first, so that a full disk cannot keep them. The index's sync of the folder makes that durable.
+Result<> TableSums::save() {
+  if (unsaved_ == 0) return {};
+  const std::shared_ptr<const Index> known = index();
+  const auto named = known->files();
+  for (auto file = on_disk_.begin(); file != on_disk_.end();) {
+    if (named.contains(file->first)) {
+      ++file;
+      continue;
+    }
+    TH_TRY(env_.disk.remove(path_of(folder_, file->first)));
+    size_bytes_ -= file->second;
+    file = on_disk_.erase(file);
+  }
+  TH_TRY(env_.disk.make_folder(folder_));
+  TH_TRY(write_sealed(env_.disk, fmt::format("{}/{}", folder_, kIndexName), kFormat, known->encode()));
+  unsaved_ = 0;
+  return {};
+}
+
+}  // namespace th::sums

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <mutex>
+
+#include "shard/sums/agenda.h"
+#include "shard/sums/cover.h"
+
+namespace prometheus {
+class Counter;
+}
+
+namespace th::sums {
+
+// Of the making of one node's sums.
+struct Counters {
+  explicit Counters(Env& env);
+
+  prometheus::Counter& blocks_made;
+  prometheus::Counter& making_s;
+};
+
+// The stored sums of one table of one replica. Orders read them while one thread at a time brings them up to date.
+class TableSums {
+ public:
+  struct Wish {
+    std::span<const Family> families;  // The series of any other go.
+    // Only then do small blocks get sums, and the pages of blocks stay in the operating system's cache.
+    bool is_led = true;
+  };
+
+  struct Progress {
+    // Every node has its series, and no file holds sums of a block that the version lacks, or of another family.
+    bool is_done = false;
+    std::uint64_t rows_left = 0;  // Of the blocks that still lack a series.
+  };
+
+  // Whether some partition of the node has completed the first of these families, and not the second.
+  using Lags = std::function<bool(std::uint64_t earlier, std::uint64_t later)>;
+
+  TableSums(Env& env, const Counters& counters, std::string folder, Lags lags);
+
+  // Takes one step of some milliseconds towards the wish: one block, one stretch or the crown, or the index and the
+  // removal of files. It blocks, and may run guests. After an error it may be called again later.
+  Result<Progress> advance(const rows::TableVersion& version, const Wish& wish);
+
+  // Null after a miss. It may read these columns of the rows that have died since the last call.
+  Result<std::shared_ptr<const Cover>> cover(const rows::TableVersion& version, std::span<const ColumnId> columns,
+                                             rows::Misses& misses);
+  std::shared_ptr<const Index> index() const;
+  std::uint64_t size_bytes() const { return size_bytes_; }
+
+ private:
+  friend class Shelf;
+
+  void load_once();
+  Result<> discard();
+  std::vector<Recipe> recipes_for(const Wish& wish) const;
+  Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout);
+  Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, bool in_memory);
+  Result<> save();
+  void publish(Index index);
+
+  Env& env_;
+  const Counters& counters_;
+  const std::string folder_;
+  const Lags lags_;
+  Changes changes_;
+  std::atomic<std::uint64_t> size_bytes_ = 0;
+  std::once_flag loaded_;
+
+  std::mutex making_;                                      // Guards the next few.
+  absl::btree_map<std::uint64_t, std::uint64_t> on_disk_;  // The sizes of the files, by number.
+  std::uint64_t last_number_ = 0;
+  std::uint32_t unsaved_ = 0;  // Changes that the index on the disk lacks.
+  bool is_discarded_ = false;
+
+  mutable std::mutex mutex_;  // Guards the rest.
+  std::shared_ptr<const Index> index_ = std::make_shared<const Index>();
+  std::shared_ptr<const Cover> cover_;
+};
+
+}  // namespace th::sums

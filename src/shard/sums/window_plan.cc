@@ -1,0 +1,149 @@
+#include "shard/sums/window_plan.h"
+
+#include <numeric>
+
+namespace th::sums {
+namespace {
+
+using rows::Located;
+using rows::Range;
+using rows::Run;
+
+Run between(std::uint32_t begin, std::uint32_t end) { return {begin, std::max(begin, end)}; }
+
+// The rows of a block that some steps hold, and the edges that make those into a window's.
+struct Cut {
+  Cut(Run stored_rows, Located at)
+      : stored(stored_rows),
+        missing{between(at.outer.begin, stored.begin), between(stored.end, at.outer.end)},
+        before(between(stored.begin, at.inner.begin) & stored),
+        after(between(at.inner.end, stored.end) & stored) {}
+
+  std::uint32_t scanned_rows() const { return missing[0].size() + missing[1].size() + before.size() + after.size(); }
+
+  Run stored;
+  std::array<Run, 2> missing;
+  Run before;  // These two may hold rows outside the window.
+  Run after;
+};
+
+class Planner {
+ public:
+  Planner(std::uint64_t family, Range window, Locate locate) : family_(family), window_(window), locate_(locate) {}
+
+  Result<> add(const Part& part) {
+    if (!part.orders.overlaps(window_)) return {};
+    return part.block != nullptr ? add_block(part, /*is_removed=*/false) : add_members(part);
+  }
+
+  Result<> add_live(const rows::Block& block, const rows::RowSet* dead) {
+    add_edge(block, TH_TRY(locate_(block, window_)).outer, window_, Role::live, dead);
+    return {};
+  }
+
+  Result<> add_block(const Part& part, bool is_removed) {
+    const rows::Block& block = *part.block;
+    if (part.is_scanned) return add_live(block, part.dead);
+    const Role role = is_removed ? Role::subtracted : part.is_clean ? Role::live : Role::counted;
+    Located at = TH_TRY(locate_(block, window_));
+    at.outer = between(std::max(at.outer.begin, part.first_row), at.outer.end);
+    const Series* const series = series_of_block(part, family_);
+    const std::optional<Cut> cut = series != nullptr ? nearest_steps(part, *series, at) : std::nullopt;
+    if (!cut) {
+      if (const Series* tried = part.node != nullptr ? part.node->find(family_) : nullptr;
+          series == nullptr && !is_removed && (tried == nullptr || tried->file))
+        plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
+      add_edge(block, at.outer, window_, role);
+      return {};
+    }
+    const auto step_from = [&](std::uint32_t row) {
+      return row == 0 ? 0 : ((row - 1) >> series->place.step_shift) + 1;
+    };
+    const Run steps{step_from(cut->stored.begin), step_from(cut->stored.end)};
+    const Run inside = between(steps.begin + (cut->before.size() > 0 ? step_from(cut->before.size()) : 0),
+                               cut->after.size() > 0 ? cut->after.begin >> series->place.step_shift : steps.end);
+    plan_.spans.push_back(
+        {&part, series, steps, is_removed ? Role::subtracted : Role::counted, role == Role::live ? inside : Run()});
+    plan_.summed_rows += cut->stored.size();
+    for (const Run rows : cut->missing) add_edge(block, rows, window_, role);
+    const Role undone = is_removed ? Role::restored : Role::subtracted;
+    if (window_.min > part.orders.min) add_edge(block, cut->before, {INT64_MIN, window_.min - 1}, undone);
+    if (window_.max < part.orders.max) add_edge(block, cut->after, {window_.max + 1, INT64_MAX}, undone);
+    return {};
+  }
+
+  WindowPlan finish() && { return std::move(plan_); }
+
+ private:
+  // Nothing if the window's own rows are fewer than those of the edges.
+  static std::optional<Cut> nearest_steps(const Part& part, const Series& series, Located at) {
+    const std::uint32_t step = 1U << series.place.step_shift;
+    const auto rows = static_cast<std::uint32_t>(part.rows);
+    const auto nearest = [&](std::uint32_t row) {
+      const std::uint32_t below = row / step * step;
+      const std::uint32_t above = std::min(below + step, rows);
+      return row - below < above - row ? below : above;
+    };
+    const std::uint32_t first_allowed = std::min((part.first_row + step - 1) / step * step, rows);
+    const Run stored{std::max(nearest(std::midpoint(at.outer.begin, at.inner.begin)), first_allowed),
+                     nearest(std::midpoint(at.outer.end, at.inner.end))};
+    if (stored.begin >= stored.end || at.inner.size() == 0) return std::nullopt;
+    const Cut cut(stored, at);
+    return cut.scanned_rows() < at.outer.size() ? std::optional(cut) : std::nullopt;
+  }
+
+  Result<> add_members(const Part& part) {
+    const Series* const series = part.node->usable(family_);
+    const auto is_inside = [&](const Part& member) { return member.is_whole && window_.contains(member.orders); };
+    for (std::uint32_t at = 0; at < part.members.size();) {
+      Run run{at, at};
+      for (; series != nullptr && run.end < part.members.size() && is_inside(part.members[run.end]); ++run.end)
+        plan_.summed_rows += part.members[run.end].rows;
+      if (run.size() > 0) {
+        plan_.spans.push_back({&part, series, run, Role::counted});
+      } else {
+        TH_TRY(add(part.members[run.end++]));
+      }
+      at = run.end;
+    }
+    return {};
+  }
+
+  void add_edge(const rows::Block& block, Run rows, Range orders, Role role, const rows::RowSet* skipped = nullptr) {
+    if (rows.size() == 0) return;
+    plan_.edges.push_back({&block, rows, orders, role, skipped});
+    plan_.scanned_rows += rows.size();
+  }
+
+  const std::uint64_t family_;
+  const Range window_;
+  const Locate locate_;
+  WindowPlan plan_;
+};
+
+}  // namespace
+
+const Series* series_of_block(const Part& block, std::uint64_t family) {
+  const Series* const series = block.node != nullptr ? block.node->usable(family) : nullptr;
+  const bool fits = series != nullptr && series->place.members == ((block.rows - 1) >> series->place.step_shift) + 1;
+  return fits ? series : nullptr;
+}
+
+Result<WindowPlan> WindowPlan::with_sums(const Cover& cover, std::uint64_t family, Range window, Locate locate) {
+  Planner planner(family, window, locate);
+  for (const Part& part : cover.parts) TH_TRY(planner.add(part));
+  for (const Part& part : cover.removed) {
+    if (part.orders.overlaps(window)) TH_TRY(planner.add_block(part, /*is_removed=*/true));
+  }
+  return std::move(planner).finish();
+}
+
+Result<WindowPlan> WindowPlan::without_sums(const rows::Layout& layout, Range window, Locate locate) {
+  Planner planner(0, window, locate);
+  for (const rows::Segment& each : layout.segments) {
+    if (each.order.overlaps(window)) TH_TRY(planner.add_live(*each.block, each.dead.get()));
+  }
+  return std::move(planner).finish();
+}
+
+}  // namespace th::sums
