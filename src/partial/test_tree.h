@@ -47,6 +47,10 @@ class Tree {
       return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement),
                                          {orderings, &labellings});
     }));
+    return add_host(std::move(told));
+  }
+
+  std::size_t add_host(Disclosure told) {
     nodes_.push_back({std::move(told.reply), std::move(told.kept)});
     return nodes_.size() - 1;
   }
@@ -75,7 +79,7 @@ class Tree {
 
   // Plays a new coordinator over these nodes.
   Result<Combiner::Finished> settle(std::span<const std::size_t> top) {
-    Combiner combiner(budget_);
+    Combiner& combiner = combiner_.emplace(budget_);
     const auto replies = replies_of(top, costs.coordinator_bytes);
     Combiner::Step step = TH_TRY(timed(costs.coordinator, [&] { return combiner.start(replies, forecast_); }));
     while (!std::holds_alternative<Combiner::Finished>(step)) {
@@ -102,6 +106,9 @@ class Tree {
     const std::vector<Bytes> answers = TH_TRY(put(round, node.behind, costs.relay_bytes));
     return timed(costs.relays, [&] { return node.merger->join(question, round, answers); });
   }
+
+  // Of the last coordinator.
+  const std::optional<Bytes>& next_forecast() const { return combiner_->next_forecast(); }
 
   Costs costs;
   // For the hosts that are yet to be added.
@@ -177,6 +184,7 @@ class Tree {
   std::uint32_t sources_;
   Bytes forecast_;
   std::vector<Node> nodes_;
+  std::optional<Combiner> combiner_;
   bool reached_host_ = false;
 };
 

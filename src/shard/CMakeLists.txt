@@ -8,3 +8,4 @@ target_compile_definitions(shard_test PRIVATE TH_SALES_NATIVE="${guest}.so")
 
 th_fuzzer(slice_format th_shard)
 th_fuzzer(series th_shard)
+th_fuzzer(top th_shard)

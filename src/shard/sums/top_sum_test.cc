@@ -1,0 +1,203 @@
+#include "shard/sums/top_sum.h"
+
+#include <gtest/gtest.h>
+
+#include "partial/merged.h"
+#include "shard/sums/top_test_hosts.h"
+
+namespace th::sums::testing {
+namespace {
+
+using disclosure::Focus;
+using th::testing::sums_in;
+
+Bytes exact_top(const TopFunction& function, std::span<const TopHost> hosts) {
+  Sums all;
+  for (const TopHost& host : hosts) std::ranges::copy(host.rows(), std::back_inserter(all));
+  MergedTallies merged;
+  const Bytes tally = function.tally(all, function.keep);
+  merged.add(read_tallies(tally).value(), Limits().default_budget).value();
+  return merged.write_final();
+}
+
+// Skewed or flat, tied, negative or huge, under lists that fit, are stale, differ between hosts or are missing.
+struct Case {
+  explicit Case(std::uint64_t seed) : random(seed) {
+    function = {pick({TopFunction::Keys::integers, TopFunction::Keys::integers, TopFunction::Keys::texts,
+                      TopFunction::Keys::pairs}),
+                pick({1U, 2U}), random() % 3 == 0, pick({1U, 3U, 10U})};
+    key = {pick({4, 60, 2000, 2000}), pick({0.0, 1.0, 1.0, 1.5})};
+    score = decltype(score)(pick({-1000L, -30L, -2L, 0L, 1L}), pick({1L, 40L, 1000L, 1000L, 1L << 56}));
+    hosts.resize(pick({1, 2, 3, 9}));
+    partitions = static_cast<std::uint32_t>(hosts.size()) * pick({1, 3});
+    const std::array editions{layout(), layout()};
+    const double other_edition = pick({0.0, 0.0, 0.4});
+    const double no_sums = pick({0.0, 0.0, 0.0, 0.3});
+    for (TopHost& host : hosts) {
+      if (th::testing::uniform(random) > no_sums) host.layout = editions[th::testing::uniform(random) < other_edition];
+    }
+    const std::uint32_t first = pick({0, 0, 1});  // Otherwise no host names the keys unasked.
+    for (std::uint32_t number = 0; number < partitions; ++number) {
+      hosts[number % hosts.size()].partitions.push_back(
+          {first + number, draw(pick({0, 5, 300, 300, 900}), number), draw(pick({0, 40, 400}), number)});
+    }
+  }
+
+  template <class T>
+  T pick(std::initializer_list<T> choices) {
+    return choices.begin()[random() % choices.size()];
+  }
+  std::int64_t id(std::int64_t rank, std::uint32_t partition) const {
+    return function.is_local ? rank * partitions + partition : rank * 31 - 99;
+  }
+  Sums draw(int count, std::uint32_t partition) {
+    Sums rows(count);
+    for (auto& row : rows) row = {id(key(random), partition), score(random)};
+    return rows;
+  }
+  std::shared_ptr<const TopLayout> layout() {
+    Sums watched;
+    const std::uint64_t gaps = pick({4, 1000, 1000});
+    for (std::int64_t rank = 0, count = pick({0, 5, 40, 40}); rank < count; ++rank) {
+      for (std::uint32_t partition = 0; partition < (function.is_local ? partitions : 1); ++partition) {
+        if (random() % gaps != 0) watched.emplace_back(id(rank, partition), 1);
+      }
+    }
+    return function.watching(watched, pick({0, 5, 8, 8, 10}));
+  }
+
+  std::mt19937_64 random;
+  TopFunction function;
+  th::testing::Zipf key{};
+  std::uniform_int_distribution<std::int64_t> score;
+  std::uint32_t partitions = 0;
+  std::vector<TopHost> hosts;
+};
+
+TEST(TopSum, EveryCallGivesTheExactTop) {
+  std::map<std::string, int> ways;
+  for (std::uint64_t seed = 0; seed < 1200; ++seed) {
+    Case drawn(seed);
+    // The forecast of a call without sums names keys that sketches know nothing of.
+    std::vector<Bytes> outputs;
+    for (const TopHost& host : drawn.hosts) outputs.push_back(drawn.function.tally(host.rows(), drawn.function.keep));
+    const Bytes forecast = seed % 2 == 0 ? th::testing::settle_outputs(outputs).value().forecast : Bytes();
+    const abi::Budget budget = seed % 7 == 0 ? th::testing::tight_budget(12'000) : Limits().default_budget;
+    const TopCall call = call_top(drawn.function, drawn.hosts, drawn.pick({0, 0, 2, 4}), budget, forecast);
+    ASSERT_TRUE(call.partial) << seed << ": " << call.partial.error().detail;
+    ASSERT_EQ(*call.partial, exact_top(drawn.function, drawn.hosts)) << seed;
+    ASSERT_LE(call.focuses.size(), 4) << seed;
+
+    const Focus& last = call.focuses.back();
+    const bool is_mixed = call.scans != 0 && std::ranges::any_of(drawn.hosts, [](auto& host) { return !!host.layout; });
+    ++ways[std::string(drawn.function.is_local ? "local " : "spanning ") + (last.wants_tallies       ? "tallies"
+                                                                            : !last.openings.empty() ? "opened"
+                                                                            : last.wants_keys        ? "named"
+                                                                            : is_mixed               ? "beside tallies"
+                                                                                                     : "at once")];
+  }
+  EXPECT_EQ(ways.size(), 9);
+  for (const auto& [way, calls] : ways) EXPECT_GE(calls, 8) << way;
+}
+
+TEST(TopSum, ThoseCallsShowAWrongBoundOrSum) {
+  const auto count_wrong = [](const std::function<void(disclosure::TopSketch&)>& plant) {
+    const auto tamper = [&](Bytes& bytes) {
+      auto reply = decode<disclosure::Reply>(bytes).value();
+      std::vector<disclosure::TopSketch> sketches = *reply.sketches;
+      std::ranges::for_each(sketches, plant);
+      reply.sketches.set(disclosure::kSketchLevel, std::move(sketches));
+      bytes = encode(reply);
+    };
+    int wrong = 0;
+    for (std::uint64_t seed = 0; seed < 1200 && wrong < 2; ++seed) {
+      const Case drawn(seed);
+      const TopCall call = call_top(drawn.function, drawn.hosts, 0, Limits().default_budget, {}, tamper);
+      wrong += call.partial && *call.partial != exact_top(drawn.function, drawn.hosts) ? 1 : 0;
+    }
+    return wrong;
+  };
+  // Each is too low by a half at most.
+  EXPECT_EQ(count_wrong([](auto& sketch) {
+              for (char& code : sketch.buckets)
+                code = static_cast<char>(std::max(static_cast<std::uint8_t>(code) - 16, 0));
+            }),
+            2);
+  EXPECT_EQ(count_wrong([](auto& sketch) {
+              for (auto& ceiling : sketch.ceilings) ceiling.score /= 2;
+            }),
+            2);
+  EXPECT_EQ(count_wrong([](auto& sketch) {
+              if (!sketch.sums.empty()) ++sketch.sums[0];
+            }),
+            2);
+}
+
+std::vector<TopHost> hosts_of(const std::shared_ptr<const TopLayout>& layout, const std::vector<Sums>& rows) {
+  std::vector<TopHost> hosts;
+  for (const Sums& own : rows) hosts.push_back({{{static_cast<std::uint32_t>(hosts.size()), own}}, layout});
+  return hosts;
+}
+
+TEST(TopSum, BucketsAddUpWhereCeilingsWouldNot) {
+  const TopFunction function;
+  ASSERT_NE(bucket_of(1, 1), bucket_of(2, 1));
+  const auto hosts = hosts_of(function.watching({{7, 0}}, 1), {{{7, 6}, {1, 4}}, {{7, 1}, {2, 5}}});
+  const TopCall call = call_top(function, hosts, 0);
+  EXPECT_EQ(sums_in(call.partial.value()), (Sums{{7, 7}}));
+  EXPECT_EQ(call.focuses.size(), 1);
+  EXPECT_EQ(call.costs.rounds + call.scans, 0);
+}
+
+TEST(TopSum, AnUnwatchedKeyThatTiesWinsIfItIsSmaller) {
+  for (const bool is_local : {false, true}) {
+    const TopFunction function{.is_local = is_local};
+    const TopCall call = call_top(function, hosts_of(function.watching({{7, 0}}, 4), {{{7, 9}}, {{2, 9}}}), 0);
+    EXPECT_EQ(sums_in(call.partial.value()), (Sums{{2, 9}}));
+    ASSERT_EQ(call.focuses.size(), 2);
+    const disclosure::Opening& opening = call.focuses[1].openings.at(0);
+    EXPECT_EQ(is_local ? opening.partitions : opening.buckets, TallyRows{is_local ? 1 : bucket_of(2, 4)});
+  }
+}
+
+TEST(TopSum, AWatchedKeyWithoutRowsIsInNoAnswer) {
+  for (const bool is_local : {false, true}) {
+    const TopFunction function{.is_local = is_local, .keep = 2};
+    const auto hosts = hosts_of(function.watching({{7, 0}, {8, 0}}, 4), {{{7, 9}}, {{2, -9}}});
+    EXPECT_EQ(sums_in(call_top(function, hosts, 0).partial.value()), (Sums{{2, -9}, {7, 9}}));
+  }
+}
+
+TEST(TopSum, SumsOfHostsMayPass64Bits) {
+  const TopFunction function;
+  const auto hosts = hosts_of(function.watching({{7, 0}}, 4), std::vector<Sums>(3, {{7, INT64_MAX / 2 + 9}, {8, 1}}));
+  for (const std::size_t cell : {0, 3}) EXPECT_EQ(call_top(function, hosts, cell).partial, exact_top(function, hosts));
+}
+
+TEST(TopSum, AFocusIsWithdrawnForWholeTalliesAndNeverComesBack) {
+  const Bytes least = withdrawn(with_focus({}, {.wants_keys = true}));
+  EXPECT_EQ(focus_of(least), Focus{.wants_tallies = true});
+  EXPECT_EQ(withdrawn(least), least);
+  EXPECT_EQ(withdrawn(encode(disclosure::Forecast{.leads = {{}}})), "");
+}
+
+TEST(TopCells, RefusesDamagedRecords) {
+  const TopFunction function{.measures = 2};
+  const auto layout = function.watching({{7, 0}, {8, 0}}, 3);
+  TopCells cells(*layout);
+  ASSERT_TRUE(
+      function.emit(Sums{{7, 70'000}, {9, 500}}, [&](const Emitted& emitted) { return cells.add(emitted, 1); }));
+  for (const bool fine : {false, true}) {
+    Bytes record;
+    cells.write(record, fine);
+    for (std::size_t size = 0; size <= record.size(); ++size)
+      EXPECT_EQ(TopCells(*layout).add(record.substr(0, size), 1).has_value(), size == record.size());
+    for (const int form : {0, 3, 16, 0xff}) {
+      record[0] = static_cast<char>(form);
+      EXPECT_FALSE(TopCells(*layout).add(record + Bytes(4096, 1), 1));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace th::sums::testing

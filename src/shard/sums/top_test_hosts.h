@@ -1,0 +1,165 @@
+#pragma once
+
+// The hosts of one top, made without a guest or files, for tests and benchmarks.
+
+#include "base/codec.h"
+#include "partial/focus.h"
+#include "partial/test_tree.h"
+#include "shard/run/adder.h"
+#include "shard/sums/top_sum.h"
+
+namespace th::sums::testing {
+
+using th::testing::Sums;
+
+// A function with one top, whose rows are a key and a score. Its second measure, if any, counts them.
+struct TopFunction {
+  enum class Keys : std::uint8_t { integers, texts, pairs };
+
+  Keys keys = Keys::integers;
+  std::uint32_t measures = 1;
+  bool is_local = false;
+  std::uint32_t keep = 1;
+
+  abi::KeyKind kind() const { return keys == Keys::integers ? abi::KeyKind::integer : abi::KeyKind::bytes; }
+  abi::Stage stage() const {
+    const abi::Ranking ranking = is_local ? abi::Ranking::local : abi::Ranking::spanning;
+    return {.shape = abi::Shape::row,
+            .tallies = {{"top", kind(), ranking, false, std::vector<abi::ColumnHeader>(measures)}}};
+  }
+
+  // Calls `sink` with what these rows emit.
+  template <class Sink>
+  Result<> emit(std::span<const Sums::value_type> rows, Sink sink) const {
+    for (; !rows.empty(); rows = rows.subspan(std::min<std::size_t>(rows.size(), 2048))) {
+      std::vector<std::int64_t> ids;
+      std::vector<std::int64_t> scores;
+      std::vector<std::uint16_t> entries;
+      std::vector<std::uint32_t> bounds{0};
+      std::string text;
+      for (const auto& [key, score] : rows | std::views::take(2048)) {
+        ids.push_back(keys == Keys::texts ? std::ssize(ids) : key);
+        scores.push_back(score);
+        entries.push_back(static_cast<std::uint16_t>(entries.size()));
+        if (keys == Keys::texts) bounds.push_back(static_cast<std::uint32_t>(text.append(std::to_string(key)).size()));
+      }
+      const std::vector<std::int64_t> ones(ids.size(), 1);
+      const std::span<const std::int64_t> tally(ids);
+      const std::array<EmittedValues, 2> values{{{scores, entries}, {ones, entries}}};
+      const EmittedTexts::Dictionary dictionary{0, bounds.data(), text.data()};
+      const KeyPairs pairs{{{{ones}, {ids}}}};
+      TH_TRY(sink(Emitted{.keys = {&tally, 1},
+                          .measures = std::span(values).first(measures),
+                          .texts = {{&dictionary, 1}, static_cast<std::uint32_t>(bounds.size() - 1)},
+                          .pairs = {&pairs, keys == Keys::pairs ? 1U : 0U}}));
+    }
+    return {};
+  }
+
+  // The partial that a scan gives.
+  Bytes tally(const Sums& rows, std::uint32_t kept) const {
+    const abi::Budget budget = Limits().default_budget;
+    const abi::Rank rank{kept};
+    const abi::Stage own = stage();
+    Adder adder(own, {&rank, 1}, budget);
+    emit(rows, [&](const Emitted& emitted) { return adder.add(emitted); }).value();
+    return adder.finish();
+  }
+
+  std::shared_ptr<const TopLayout> watching(const Sums& rows, std::uint32_t bucket_bits) const {
+    const Bytes all = tally(rows, abi::kKeepAll);
+    const abi::TallyView view = read_tallies(all).value()[0];
+    return TopLayout::make({{0, 0, measures, is_local, bucket_bits, key_list_of(view, all_rows(view))}}).value();
+  }
+};
+
+struct TopHost {
+  struct Partition {
+    std::uint32_t number = 0;
+    Sums rows;
+    Sums others;  // In its records, but dead or outside the window.
+  };
+
+  std::vector<Partition> partitions;
+  std::shared_ptr<const TopLayout> layout;  // Null if it has no sums.
+
+  Sums rows() const {
+    Sums all;
+    for (const Partition& partition : partitions) all.insert(all.end(), partition.rows.begin(), partition.rows.end());
+    return all;
+  }
+
+  // From two records and two edges for each partition, as far as the forecast allows. Otherwise it fails.
+  Result<Disclosure> sketch(const TopFunction& function, Job job, std::uint32_t sources) const {
+    OrderRun::Setup setup{.order = {.sources = sources}, .job = std::move(job)};
+    for (const Partition& partition : partitions) {
+      setup.shards.push_back({setup.shards.size(), nullptr});
+      setup.order.targets.partitions.emplace_back(partition.number);
+    }
+    if (!layout || TopSum::is_refused(setup)) return fail(Code::unavailable, "no_sums", "it has to scan");
+    TopSum sum(setup, *layout);
+    for (std::size_t shard = 0; shard < partitions.size(); ++shard) {
+      const auto scan = [&](std::span<const Sums::value_type> rows, int sign) {
+        return function.emit(rows, [&](const Emitted& emitted) { return sum.add(emitted, sign, shard); });
+      };
+      const std::span rows(partitions[shard].rows);
+      const std::span others(partitions[shard].others);
+      const std::size_t stored = sum.wants_all_rows(shard) ? 0 : rows.size() - rows.size() / 8;
+      TH_TRY(scan(rows.subspan(stored), 1));
+      if (stored == 0) continue;
+      TopCells prefix(*layout);
+      const auto add_prefix = [&](std::initializer_list<std::span<const Sums::value_type>> parts,
+                                  int sign) -> Result<> {
+        for (const auto part : parts)
+          TH_TRY(function.emit(part, [&](const Emitted& emitted) { return prefix.add(emitted, 1); }));
+        Bytes record;
+        prefix.write(record, /*fine=*/(rows.size() + sign) % 3 == 0);
+        return sum.cells(shard).add(record + '\0', sign);
+      };
+      TH_TRY(add_prefix({others.first(others.size() / 2)}, -1));
+      TH_TRY(add_prefix({others.subspan(others.size() / 2), rows.first(stored)}, 1));
+      TH_TRY(scan(others.subspan(others.size() / 2), -1));
+    }
+    return sum.finish(function.tally({}, function.keep));
+  }
+};
+
+struct TopCall {
+  Result<Bytes> partial;
+  std::vector<disclosure::Focus> focuses;  // Of each run of the plan.
+  th::testing::Tree::Costs costs;
+  std::uint32_t scans = 0;  // Orders that ran on all their rows.
+};
+
+// Plays a call, with a relay for each `cell` of hosts unless that is zero. `tamper` gets each reply with sketches.
+inline TopCall call_top(const TopFunction& function, std::span<const TopHost> hosts, std::size_t cell,
+                        const abi::Budget& budget = Limits().default_budget, Bytes forecast = {},
+                        const std::function<void(Bytes&)>& tamper = {}) {
+  TopCall call;
+  while (true) {
+    call.focuses.push_back(focus_of(forecast));
+    th::testing::Tree tree(budget, hosts.size(), forecast);
+    const auto run = [&]() -> Result<Bytes> {
+      std::vector<std::size_t> top;
+      std::vector<std::size_t> behind;
+      for (const TopHost& host : hosts) {
+        const Job job{.budget = budget, .ranks = {{function.keep}}, .forecast = forecast};
+        Result<Disclosure> told = host.sketch(function, job, static_cast<std::uint32_t>(hosts.size()));
+        if (told && tamper) tamper(told->reply);
+        call.scans += told ? 0 : 1;
+        (cell == 0 ? top : behind)
+            .push_back(told ? tree.add_host(*std::move(told))
+                            : TH_TRY(tree.add_host(function.tally(host.rows(), function.keep))));
+        if (cell != 0 && (behind.size() == cell || &host == &hosts.back()))
+          top.push_back(TH_TRY(tree.add_relay(std::exchange(behind, {}))));
+      }
+      return TH_TRY(tree.settle(top)).partial;
+    };
+    call.partial = run();
+    call.costs += tree.costs;
+    if (call.partial || call.partial.error().reason != "top_not_proved") return call;
+    forecast = tree.next_forecast().value();
+  }
+}
+
+}  // namespace th::sums::testing
