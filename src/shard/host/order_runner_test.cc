@@ -344,7 +344,7 @@ TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
   constexpr std::uint32_t kByPartition = 9;
   int reused = 0;
   for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
-    Host host(seed, /*cores=*/0, Limits().row_cache_bytes, Placement::as_in_a_cluster);
+    Host host(seed, /*cores=*/0, Limits().row_cache_bytes, rig::shard::Placement::as_in_a_cluster);
     host.world().limits().slice_rows = 256;
     for (int step = 0; step < 20; ++step) {
       host.insert(host.below(kSpan));

@@ -1,0 +1,264 @@
+#include "shard/sums/sum_runner.h"
+
+#include "base/codec.h"
+#include "shard/host/test_host.h"
+
+namespace th::sums {
+namespace {
+
+using namespace rig::shard;  // NOLINT(google-build-using-namespace)
+
+// Between them: scalars, strings and tuples, sums beyond 64 bits, doubles, extremes by key, sketches and lists.
+constexpr std::array kRoutes{"/totals", "/sums", "/highs", "/mixed", "/seldom-graded", "/by-row", "/spellings"};
+constexpr std::array kFilters{"", R"(,"least":5)", R"(,"least":15)", R"(,"label":"1")",
+                              R"(,"lowest_grade":50,"most":9)"};
+
+Job job_for(std::string_view path, const std::string& arguments) {
+  const std::vector<abi::Route>& routes = program()->manifest().routes;
+  return Host::job_for(std::ranges::find(routes, path, &abi::Route::path) - routes.begin(), R"("k":3)" + arguments);
+}
+
+std::string window(std::int64_t from, std::int64_t to) { return fmt::format(R"(,"from":{},"to":{})", from, to); }
+
+// A host whose menu and keeper are the test's. No top has a list, so all tallies are summed whole.
+class SummingHost : public Host {
+ public:
+  SummingHost(std::uint64_t seed, std::uint32_t block_rows) : Host(seed) {
+    world().limits().block_rows = block_rows;
+    world().limits().memory_table_rows = 16;
+    world().limits().stored_sums_percent = 100;
+    restart();
+  }
+
+  void restart() {
+    const auto scan = [this](OrderRun::Setup setup, SumRunner::Done done) {
+      OrderRun::start(env(), scheduler(), std::move(setup), std::move(done));
+    };
+    runners_.emplace_back(env(), scheduler(), scan).attach(demand_, [this] { return menu_; });
+  }
+
+  void list(const Job& job, bool by_blocks = false) {
+    const Subject subject = subject_of(*program(), job, *versions()[0]->find(kTable)->layout->shape, 1min).value();
+    std::vector<Menu::Item> items = menu_->items();
+    std::vector<Menu::Keys> watched = menu_->watched();
+    items.push_back(std::make_shared<const MenuItem>(item_for(job, subject)));
+    if (!menu_->watched_by(subject.key.function))
+      watched.push_back(
+          std::make_shared<const Watched>(subject.key.function, encode(std::vector<TopLayout::Edition>(1))));
+    menu_ = std::make_shared<const Menu>(items.size(), items, watched);
+    families_.push_back({items.back(), program(), menu_->layouts_of(subject.key.function), by_blocks});
+  }
+  void unlist_all() { families_.clear(); }
+
+  // Returns how many steps it took.
+  int keep(int most_steps = INT_MAX) {
+    int steps = 0;
+    for (std::uint32_t partition = 0; partition < kPartitions; ++partition) {
+      const auto sums = shelf().open({PartitionId(partition), kTable});
+      const auto version = versions()[partition];
+      for (int own = 0; own < most_steps; ++own, ++steps) {
+        const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_});
+        // The making of a stretch has met a damaged file.
+        if (!progress) EXPECT_EQ(progress.error().reason, kDamagedSums);
+        if (progress && progress->is_done) break;
+      }
+    }
+    return steps;
+  }
+
+  void load(std::int64_t rows, double late_share = 0.05) {
+    for (std::int64_t row = 0; row < rows; ++row) {
+      insert(random().chance(late_share) ? below(300) : 0);
+      if (row % 64 == 0) merge_blocks();
+    }
+    merge_blocks();
+  }
+
+  // Returns the rows that the function got, or nothing if the order was a scan.
+  std::optional<std::uint64_t> expect_same(const Job& job, const Versions& fenced) {
+    const auto outcome =
+        world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup_for(job, fenced), done); });
+    EXPECT_EQ(seen(outcome, job), seen(run_plainly(job, fenced), job)) << "stage " << job.stage << " at " << clock();
+    if (outcome.details[0].served != Served::sums) return std::nullopt;
+    std::uint64_t read_rows = 0;
+    for (const CoveredDetail& detail : outcome.details) read_rows += detail.read_rows;
+    return read_rows;
+  }
+  std::optional<std::uint64_t> expect_same(const Job& job) { return expect_same(job, versions()); }
+
+  Shelf& shelf() { return runners_.back().shelf(); }
+  fake::Disk& disk() { return world().host(NodeId(1)).disk(); }
+  std::vector<std::string> files() {
+    std::vector<std::string> paths = disk().paths("sums/");
+    std::erase_if(paths, [](const std::string& path) { return !path.ends_with(".sums"); });
+    return paths;
+  }
+
+ private:
+  Demand demand_{env()};
+  std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
+  std::vector<Family> families_;
+  std::deque<SumRunner> runners_;
+};
+
+void change_something(SummingHost& host) {
+  switch (host.below(12)) {
+    case 0:
+      return host.load(host.below(400));
+    case 1:
+      return host.erase_account_of(host.below(host.clock()));
+    case 2:
+      return host.expire(host.below(host.clock() / 3));
+    case 3:
+      return host.merge_blocks();
+    case 4:
+      return host.restart();
+    case 5:
+      return host.disturb();
+    case 6:
+      if (const auto files = host.files(); !files.empty())
+        host.disk().flip_bit(host.random().pick(files), host.below(16));
+      return;
+    default:
+      for (std::int64_t left = host.below(30); left > 0; --left)
+        host.replace(host.below(host.clock()), host.below(host.clock()));
+  }
+}
+
+TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
+  int orders = 0;
+  int summed = 0;
+  for (std::uint64_t seed = 0; seed < 14; ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
+    const std::array routes{kRoutes[seed % kRoutes.size()], host.random().pick(kRoutes)};
+    for (const char* route : std::set(routes.begin(), routes.end())) {
+      for (const char* filter : kFilters) host.list(job_for(route, filter), host.random().chance(0.1));
+    }
+    host.load(3000);
+    Versions earlier = host.versions();
+    for (int round = 0; round < 12; ++round) {
+      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)));
+      if (host.random().chance(0.3)) earlier = host.versions();
+      change_something(host);
+      for (int call = 0; call < 4; ++call, ++orders) {
+        const std::int64_t from = host.below(host.clock()) - 400;
+        const std::string cuts = window(from, from + host.below(host.clock() >> host.below(3)));
+        const Job job = job_for(host.random().pick(routes), cuts + host.random().pick(kFilters));
+        summed += host.expect_same(job, call == 0 ? earlier : host.versions()) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(summed, orders * 2 / 3);
+  for (const char* probe : {"sums.step_searched_for_a_peak", "sums.order_parked", "sums.index_loaded"})
+    EXPECT_GT(probe_counts()[probe], 0U) << probe;
+}
+
+// Here a cut is known only to a strip.
+TEST(SumRunner, AgreesWithAScanInLargeBlocks) {
+  SummingHost host(2, 16384);
+  host.world().limits().memory_table_rows = 2048;
+  for (const char* route : {"/totals", "/sums"}) {
+    for (const char* filter : {"", kFilters[1]}) host.list(job_for(route, filter));
+  }
+  for (int row = 0; row < 90'000; ++row) host.insert(row % 50 == 0 ? host.below(2000) : 0);
+  host.merge_blocks();
+  for (int row = 0; row < 1500; ++row) host.replace(host.below(host.clock()), host.below(host.clock()));
+  host.expire(7000);
+  host.keep();
+  for (int call = 0; call < 60; ++call) {
+    const std::int64_t from = host.below(host.clock());
+    const std::string cuts = window(from - 5000, from - 5000 + host.below(host.clock() >> host.below(6)));
+    EXPECT_TRUE(host.expect_same(job_for(call % 2 == 0 ? "/totals" : "/sums", cuts + kFilters[call / 2 % 2])));
+  }
+}
+
+TEST(SumRunner, ALongWindowReadsOnlyItsEdges) {
+  SummingHost host(1, 256);
+  const Job job = job_for("/totals", window(2500, 7700));
+  host.load(6000, 0);
+  EXPECT_EQ(host.expect_same(job), std::nullopt);
+  host.list(job);
+  EXPECT_EQ(host.expect_same(job), std::nullopt);
+  host.keep();
+  EXPECT_LT(host.expect_same(job).value(), 100U);
+  host.restart();
+  EXPECT_LT(host.expect_same(job).value(), 100U);
+}
+
+TEST(SumRunner, AnExtremeGoesWithItsLastRow) {
+  SummingHost host(3, 256);
+  host.load(1000, 0);
+  const std::int64_t first = host.clock();
+  for (int times = 0; times < 3; ++times) {
+    host.insert_with(host.clock(), INT64_MIN + times / 2);
+    host.load(700, 0);
+  }
+  const Job job = job_for("/totals", "");
+  host.list(job);
+  host.keep();
+  for (int times = 0; times < 3; ++times) {
+    host.erase(first + 701 * times);
+    EXPECT_LT(host.expect_same(job).value(), 600U);
+  }
+}
+
+TEST(SumRunner, DamagedAndMissingFilesAreMadeAgain) {
+  SummingHost host(4, 256);
+  const Job job = job_for("/totals", window(2500, 5700));
+  host.list(job);
+  host.load(4000, 0);
+  host.keep();
+  const std::uint64_t read_rows = host.expect_same(job).value();
+  for (const bool removes : {false, true}) {
+    for (const std::string& path : host.files()) {
+      const Bytes zeros(read_file(host.disk().files(), path).value().size(), '\0');
+      ASSERT_TRUE(removes ? host.disk().files().remove(path) : write_file(host.disk().files(), path, zeros));
+    }
+    host.restart();
+    for (int round = 0; round < 4; ++round) {
+      host.expect_same(job);
+      host.keep();
+    }
+    EXPECT_EQ(host.expect_same(job), read_rows);
+  }
+  EXPECT_GT(host.count("sums_damage_total"), 0);
+}
+
+TEST(SumRunner, AnErasedKeyLeavesEveryFileAndFewAreMadeAgain) {
+  SummingHost host(5, 256);
+  host.list(job_for("/totals", ""));
+  host.load(3000, 0);
+  const std::int64_t id = host.clock();
+  host.insert_labelled(id, "a secret");
+  host.load(3000, 0);
+  const int all_steps = host.keep();
+  const auto holders = [&] {
+    return std::ranges::count_if(host.disk().paths("sums/"), [&](const std::string& path) {
+      return read_file(host.disk().files(), path).value().contains("a secret");
+    });
+  };
+  EXPECT_EQ(holders(), 3);
+  host.erase(id);
+  PartitionStore store(host.env());
+  host.reopen_in(store);
+  EXPECT_LT(host.keep(), all_steps / 5);
+  EXPECT_EQ(holders(), 0);
+  host.unlist_all();
+  host.keep();
+  EXPECT_TRUE(host.files().empty());
+  EXPECT_EQ(host.shelf().size_bytes(), 0U);
+}
+
+TEST(SumRunner, ALoweredCapOnRowsHoldsForAllThatMatch) {
+  SummingHost host(6, 256);
+  Job job = job_for("/totals", "");
+  host.list(job);
+  host.load(2000);
+  host.keep();
+  job.budget.rows = 500;
+  EXPECT_EQ(host.expect_same(job), std::nullopt);
+}
+
+}  // namespace
+}  // namespace th::sums
