@@ -35,7 +35,7 @@ def reads(group: Path, disk: str) -> int:
 
 def derived_files(folder: Path) -> Iterator[Path]:
     """Stored sums, and all else that a host can make again from its rows, and its note of which sums to make."""
-    return itertools.chain(folder.rglob("*.derived"), folder.glob("cluster/habits"))
+    return itertools.chain(folder.rglob("*.derived"), folder.glob("sums/*/*/*"), folder.glob("cluster/habits"))
 
 
 def derived_bytes(folder: Path) -> int:

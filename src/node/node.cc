@@ -16,6 +16,8 @@
 #include "results/eraser.h"
 #include "results/result_clock.h"
 #include "shard/host/shard_host.h"
+#include "shard/sums/keeper_succession.h"
+#include "shard/sums/top_auditor.h"
 
 namespace th {
 namespace {
@@ -77,7 +79,19 @@ struct Node::Parts {
   Caretaker caretaker{env, bus, replicas, cluster};
   Artifacts artifacts{env, bus, cluster};
   Deployer deployer{env, bus, cluster, artifacts};
+  sums::Demand demand{env};
+  sums::MenuCopy menus{env, bus, replicas, cluster, demand};
+  sums::Succession succession{env, artifacts, menus, sums_keeper};  // It hears of a deploy before the slices do.
   ShardHost shard_host{env, bus, replicas, artifacts, cluster};
+  sums::Keeper sums_keeper{
+      {env, replicas, cluster, artifacts, shard_host.scheduler(), shard_host.runner().sums().shelf(), demand, menus}};
+  sums::TopAuditor auditor{env,
+                           bus,
+                           cluster,
+                           artifacts,
+                           shard_host.scheduler(),
+                           menus,
+                           std::bind_front(&sums::Keeper::version_of, &sums_keeper)};
   Waves waves{env, bus, cluster};
   Relay relay{env, waves, shard_host};
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
@@ -85,6 +99,37 @@ struct Node::Parts {
   archive::Archiver archiver{{env, bus, replicas, cluster}, deployer.blobs(), open_archive};
   Api api{env, bus, replicas, cluster, calls, deployer, archiver, api_options};
   Door door{api};
+
+  // Slices and stored sums are both made ahead of a change of leader and of a swap, and both obey a purge.
+  void keep_sums() {
+    shard_host.runner().sums().attach(demand, [this] { return menus.menu(); });
+    cluster.on_warmth(std::bind_front(&slices::Keeper::is_warm, &shard_host.keeper()));
+    cluster.on_warmth(std::bind_front(&Rehearsal::is_warm, &shard_host.rehearsal()));
+    cluster.on_warmth(std::bind_front(&sums::Keeper::is_warm, &sums_keeper));
+    // Rehearsals would make the stored slices piecemeal, so those come first.
+    cluster.on_coming_partitions([this](std::span<const PartitionId> partitions) {
+      const bool awaits_sums = sums_keeper.prepare_to_lead(partitions);
+      return shard_host.keeper().prepare_to_lead(partitions) || awaits_sums ||
+             shard_host.rehearsal().prepare_to_lead(partitions);
+    });
+    cluster.on_catalog([this, seen = cluster.catalog()]() mutable {
+      const std::shared_ptr<const Catalog> before = std::exchange(seen, cluster.catalog());
+      for (const auto& [name, table] : before->tables_and_stages()) {
+        if (seen->find_table(name, table->id) != nullptr) continue;
+        shard_host.keeper().forget_table(table->id);
+        succession.forget_stage(table->id);
+      }
+    });
+    bus.serve<slices::PrepareSwap>([this](NodeId /*from*/, slices::PrepareSwap swap, Done<bool> reply) {
+      const bool awaits_sums = succession.prepare_swap(swap.table, swap.stage);
+      reply(shard_host.keeper().prepare_swap(swap) || awaits_sums);
+    });
+    bus.serve<slices::ForgetSlices>([this](NodeId /*from*/, slices::ForgetSlices /*order*/, Done<bool> done) {
+      sums_keeper.purge([this, done = std::move(done)](Result<> purged) mutable {
+        purged ? shard_host.keeper().forget(std::move(done)) : done(std::unexpected(std::move(purged).error()));
+      });
+    });
+  }
 
   void await_answers(Instant deadline, Task done) {
     if (!door.owes_answers() || env.loop.now() >= deadline) return drain(kDrainPolls, std::move(done));
@@ -108,19 +153,7 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 }
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
-  ShardHost& host = parts_->shard_host;
-  parts_->cluster.on_warmth(std::bind_front(&slices::Keeper::is_warm, &host.keeper()));
-  parts_->cluster.on_warmth(std::bind_front(&Rehearsal::is_warm, &host.rehearsal()));
-  // Rehearsals would make the stored slices piecemeal, so those come first.
-  parts_->cluster.on_coming_partitions([&host](std::span<const PartitionId> partitions) {
-    return host.keeper().prepare_to_lead(partitions) || host.rehearsal().prepare_to_lead(partitions);
-  });
-  parts_->cluster.on_catalog([&host, &cluster = parts_->cluster, seen = parts_->cluster.catalog()]() mutable {
-    const std::shared_ptr<const Catalog> before = std::exchange(seen, cluster.catalog());
-    for (const auto& [name, table] : before->tables_and_stages()) {
-      if (seen->find_table(name, table->id) == nullptr) host.keeper().forget_table(table->id);
-    }
-  });
+  parts_->keep_sums();
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.archive = parts_->archiver.report();
     report.feeds = report_feeds(parts_->env, parts_->replicas, *parts_->cluster.catalog());

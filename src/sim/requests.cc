@@ -48,6 +48,8 @@ HttpRequest with_versions(HttpRequest definition) {
 
 HttpRequest drop_table(std::string_view name) { return {"DELETE", fmt::format("/v1/tables/{}", name)}; }
 
+HttpRequest purge_table() { return {"POST", fmt::format("/v1/tables/{}/purge", kTable)}; }
+
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table) {
   Bytes csv = "account,row,ts,mark,bucket,amount\n";
   for (const Ledger::Version& version : versions) {

@@ -17,6 +17,7 @@ HttpRequest add_column();
 // The same definition of a table, with the marks as its versions.
 HttpRequest with_versions(HttpRequest definition);
 HttpRequest drop_table(std::string_view name);
+HttpRequest purge_table();
 HttpRequest put_rows(const std::vector<Ledger::Version>& versions, bool replace, std::string_view table = kTable);
 // Each version with the one before it, if the row is there. It leaves out the columns in which they agree.
 HttpRequest update_rows(const std::vector<std::pair<Ledger::Version, std::optional<Ledger::Version>>>& changes);

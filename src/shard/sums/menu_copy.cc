@@ -149,6 +149,8 @@ Result<Menu::Edition> MenuCopy::take_report(ReportUses report) {
     fetch(report.sender);
     return fail(Code::unavailable, "no_leader", "node {} is fetching a later menu", env_.self);
   }
+  // A node whose own limit is zero still decides for the others.
+  if (!next_tick_.pending()) next_tick_.start(kBetweenTicks, [this] { tick(); });
   file_.note_purge(report.purged);
   planner().take(std::move(report.uses), report.since, count_hosts(*cluster_.catalog()), env_.loop.now());
   publish();

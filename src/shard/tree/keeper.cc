@@ -43,9 +43,6 @@ Keeper::Keeper(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Sli
   for (Recipe& recipe : inherited_) recipe.idle_us = 0;
   bus.serve<AskRecipes>(
       [this](NodeId /*from*/, AskRecipes /*ask*/, Done<AskRecipes::Reply> reply) { reply(recipes()); });
-  bus.serve<ForgetSlices>(
-      [this](NodeId /*from*/, ForgetSlices /*order*/, Done<bool> done) { forget(std::move(done)); });
-  bus.serve<PrepareSwap>([this](NodeId /*from*/, PrepareSwap swap, Done<bool> reply) { reply(prepare_swap(swap)); });
   artifacts.on_successor(std::bind_front(&Keeper::prepare_successor, this));
   slicer.on_new_block(std::bind_front(&Keeper::hurry, this));
   next_round_.start(kFirstRoundAfter, [this] { start_round(); });

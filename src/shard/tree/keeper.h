@@ -23,6 +23,9 @@ class Keeper {
   void set_distant(std::vector<PartitionId> partitions) { distant_ = std::move(partitions); }
   // The table or stage has been dropped, so its families take no more room from others.
   void forget_table(TableId table);
+  // These two answer PrepareSwap and ForgetSlices.
+  bool prepare_swap(const PrepareSwap& swap);
+  void forget(Done<bool> done);
 
  private:
   struct Preparation {
@@ -31,8 +34,6 @@ class Keeper {
   };
 
   void prepare_successor(const Digest& live, const Digest& next, Artifacts::Prepared done);
-  bool prepare_swap(const PrepareSwap& swap);
-  void forget(Done<bool> done);
 
   std::vector<PartitionId> held_partitions() const;
   std::vector<PartitionId> led_partitions() const;

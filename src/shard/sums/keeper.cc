@@ -1,0 +1,309 @@
+#include "shard/sums/keeper.h"
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/log.h"
+#include "rows/index/derived_room.h"
+
+namespace th::sums {
+namespace {
+
+// A leader's new block is scanned until it has sums.
+constexpr Duration kBetweenTicks = 100ms;
+constexpr Duration kBetweenIdleTicks = 1s;
+// A busy partition fills a block in minutes, so a new leader lacks at most one.
+constexpr Duration kBetweenChecks = 10s;
+constexpr Duration kLackedFor = 500ms;
+// On a full core, awaited work so gets about a sixth.
+constexpr Duration kLongestWaitForAWorker = 100ms;
+constexpr Duration kBetweenLooksForAWorker = 1ms;
+
+}  // namespace
+
+// Goes to a worker and back.
+struct Keeper::Step {
+  Result<bool> take(Env& env, Shelf& shelf);
+
+  Name name;
+  Pace pace;
+  std::shared_ptr<const PartitionVersion> version;
+  const rows::TableVersion* table = nullptr;
+  std::shared_ptr<const Families> all_families;
+  const Families::OfTable* families = nullptr;  // Null if it has none, or no table.
+  bool drops = false;
+  bool is_led = false;
+  bool purges = false;
+  Room room;
+  Result<bool> is_done;
+};
+
+Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
+  if (drops || env.disk.free_bytes().value_or(UINT64_MAX) < rows::least_free_for_derived(env.limits)) {
+    TH_TRY(shelf.drop(name));
+    return true;
+  }
+  const std::shared_ptr<TableSums> sums = shelf.open(name);
+  const std::size_t count = std::min(room.families(sums->index()->complete.size()), families->families.size());
+  const Result<TableSums::Progress> progress =
+      sums->advance(*table, {std::span(families->families).first(count), is_led});
+  const Room::Use use{count, sums->size_bytes(), table->layout->size_bytes};
+  if (!progress && progress.error().reason == kDamagedSums) return false;
+  if (room.is_overrun(use, env.loop.now()) || (purges && !progress)) {
+    TH_PROBE("sums.dropped_in_a_step");
+    TH_TRY(shelf.drop(name));
+    return purges;
+  }
+  if (!TH_TRY(progress).is_done) return false;
+  return purges || count == families->families.size() || !room.grow(use, env.loop.now());
+}
+
+Keeper::Keeper(Parts parts)
+    : env_(parts.env),
+      replicas_(parts.replicas),
+      cluster_(parts.cluster),
+      artifacts_(parts.artifacts),
+      scheduler_(parts.scheduler),
+      shelf_(parts.shelf),
+      demand_(parts.demand),
+      menus_(parts.menus),
+      next_tick_(env_.loop),
+      next_dispatch_(env_.loop),
+      steps_(env_.metrics.counter("sums_steps_total", "Steps that made, checked or removed stored sums")),
+      failures_(env_.metrics.counter("sums_failed_steps_total", "Those that failed, as on a disk that is nearly full")),
+      cold_gauge_(env_.metrics.gauge("sums_cold_replicas", "Replicas that have yet to make or open some stored sums")),
+      files_gauge_(env_.metrics.gauge("sums_file_bytes", "Disk held by stored sums")) {
+  // Also while the limit is zero, so that the files of an earlier run go.
+  for (const Name& name : shelf_.stored_tables().value_or(std::vector<Name>())) kept_.try_emplace(name);
+  if (!is_on()) {
+    dispatch();
+    return;
+  }
+  menus_.on_change([this] { compose(); });
+  demand_.on_lacked([this] {
+    lacked_until_ = env_.loop.now() + kLackedFor;
+    dispatch();
+  });
+  next_tick_.start(0us, [this] { tick(); });
+}
+
+std::vector<PartitionId> Keeper::held_partitions() const {
+  std::vector<PartitionId> held;
+  for (const GroupId group : replicas_.groups()) {
+    if (kind_of(group) == GroupKind::partition) held.push_back(partition_of(group));
+  }
+  return held;
+}
+
+std::shared_ptr<const PartitionVersion> Keeper::version_of(PartitionId partition) const {
+  const auto machine = replicas_.machine(group_of(partition));
+  return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
+}
+
+const Families::OfTable* Keeper::families_of(TableId table) const {
+  return families_ && families_->tables.contains(table) ? &families_->tables.at(table) : nullptr;
+}
+
+bool Keeper::is_composed() const { return families_ && families_->edition == menus_.menu()->edition(); }
+
+bool Keeper::is_warm(PartitionId partition) const {
+  if (!families_) return menus_.menu()->items().empty();
+  return std::ranges::all_of(families_->tables, [&](const auto& table) {
+    const auto kept = kept_.find({partition, table.first});
+    if (kept != kept_.end()) return kept->second.made_for == table.second.signature;
+    const auto version = version_of(partition);
+    return version && version->find(table.first) == nullptr;
+  });
+}
+
+bool Keeper::is_ready() const {
+  return menus_.is_settled() && is_composed() && !families_->awaits_keys &&
+         std::ranges::all_of(held_partitions(), [this](PartitionId each) { return !leads(each) || is_warm(each); });
+}
+
+bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
+  if (!is_on() || env_.level < kStagingLevel) return false;
+  const Instant now = env_.loop.now();
+  std::erase_if(coming_, [&](const auto& each) { return !contains(partitions, each.first); });
+  for (const PartitionId partition : partitions) coming_.try_emplace(partition, now);
+  return std::ranges::any_of(coming_, [&](const auto& each) {
+    return now < each.second + env_.limits.slicing_patience && (!has_settled_ || !is_warm(each.first));
+  });
+}
+
+void Keeper::tick() {
+  const bool is_idle = menus_.menu()->items().empty() && kept_.empty();
+  next_tick_.start(is_idle ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
+  has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
+  if (!families_ || (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) compose();
+  // An order may have found a file damaged.
+  if (!demand_.take_lacked().empty()) {
+    for (auto& [name, kept] : kept_) kept.is_due = kept.is_due || leads(name.first);
+  }
+  look();
+  cold_gauge_.Set(
+      static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
+  files_gauge_.Set(static_cast<double>(shelf_.size_bytes()));
+}
+
+void Keeper::compose() {
+  if (composing_) return;
+  auto families = std::make_shared<Families>(Families::of(*menus_.menu(), *cluster_.catalog(), artifacts_));
+  // A step would take the stored sums of the missing families for leftovers.
+  if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.slicing_patience) return;
+  composing_ = true;
+  scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front, [this, &loop = env_.loop, families]() mutable {
+    families->verify();
+    loop.post([this, families = std::move(families)] {
+      composing_ = false;
+      composed_at_ = env_.loop.now();
+      families_ = families;
+      if (!is_composed()) compose();
+      look();
+    });
+  });
+}
+
+void Keeper::look() {
+  if (!families_) return dispatch();
+  for (const PartitionId partition : held_partitions()) {
+    const auto version = version_of(partition);
+    for (const auto& [id, families] : families_->tables) {
+      const rows::TableVersion* const table = version ? version->find(id) : nullptr;
+      if (table == nullptr) continue;
+      Kept& kept = kept_[{partition, id}];
+      const bool follows_blocks = leads(partition) || coming_.contains(partition);
+      if (kept.made_for != families.signature || (follows_blocks && kept.layout.lock() != table->layout))
+        kept.is_due = true;
+    }
+  }
+  for (auto& [name, kept] : kept_) kept.is_due = kept.is_due || env_.loop.now() >= kept.next_check;
+  dispatch();
+}
+
+bool Keeper::may_start(Name name, const Kept& kept) const {
+  if (kept.is_running || kept.owes_purge) return !kept.is_running;
+  if (!kept.is_due || (kept.has_failed && env_.loop.now() < kept.next_check)) return false;
+  const GroupId group = group_of(name.first);
+  // A replica that is being repaired may come back with the same blocks.
+  if (!replicas_.machine(group)) return !replicas_.status(group);
+  return families_of(name.second) != nullptr || has_settled_;
+}
+
+Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
+  const Families::OfTable* const families = families_of(name.second);
+  if (leads(name.first) && env_.loop.now() < lacked_until_) return Pace::lacked;
+  const bool is_cold = families != nullptr && kept.made_for != families->signature;
+  return kept.owes_purge || (is_cold && (leads(name.first) || coming_.contains(name.first))) ? Pace::awaited
+                                                                                             : Pace::spare;
+}
+
+void Keeper::dispatch() {
+  std::vector<std::tuple<Pace, bool, Name>> ready;
+  for (const auto& [name, kept] : kept_) {
+    if (may_start(name, kept)) ready.emplace_back(pace_of(name, kept), leads(name.first), name);
+  }
+  std::ranges::sort(ready, std::greater());
+  bool holds_back = on_workers_ > 0;
+  for (const auto& [pace, is_led, name] : ready) {
+    if (pace == Pace::spare) {
+      if (!in_spare_time_ && (is_led || !holds_back)) start(name, pace);
+      return;
+    }
+    holds_back = true;
+    if (on_workers_ >= env_.executor.width(Pool::scan)) continue;
+    const bool has_waited = on_workers_ == 0 && env_.loop.now() >= stepped_at_ + kLongestWaitForAWorker;
+    if (pace == Pace::lacked || has_waited || scheduler_.idle_workers() > 0) {
+      start(name, pace);
+    } else if (!next_dispatch_.pending()) {
+      next_dispatch_.start(kBetweenLooksForAWorker, [this] { dispatch(); });
+    }
+  }
+}
+
+void Keeper::start(Name name, Pace pace) {
+  Kept& kept = kept_.at(name);
+  const auto step = std::make_shared<Step>(name, pace, version_of(name.first));
+  step->table = step->version ? step->version->find(name.second) : nullptr;
+  step->purges = std::exchange(kept.owes_purge, false);
+  step->all_families = families_;
+  step->families = step->table != nullptr ? families_of(name.second) : nullptr;
+  step->drops = step->families == nullptr || (step->purges && env_.loop.now() >= purge_hurries_from_);
+  step->is_led = leads(name.first) || coming_.contains(name.first);
+  step->room = kept.room;
+  if (step->purges) ++purging_;
+  kept.is_running = true;
+  kept.is_due = false;
+  Task work = [step, &env = env_, &shelf = shelf_] { step->is_done = step->take(env, shelf); };
+  Task done = [this, step] { finish(*step); };
+  if (pace == Pace::spare) {
+    in_spare_time_ = true;
+    return spare_.run(std::move(work), std::move(done));
+  }
+  ++on_workers_;
+  scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::back,
+                    [&loop = env_.loop, work = std::move(work), done = std::move(done)]() mutable {
+                      work();
+                      loop.post(std::move(done));
+                    });
+}
+
+void Keeper::finish(const Step& step) {
+  steps_.Increment();
+  if (step.pace == Pace::spare) {
+    in_spare_time_ = false;
+  } else {
+    --on_workers_;
+    stepped_at_ = env_.loop.now();
+  }
+  Kept& kept = kept_.at(step.name);
+  kept.is_running = false;
+  kept.room = step.room;
+  kept.has_failed = !step.is_done;
+  if (!step.is_done) {
+    TH_PROBE("sums.step_failed");
+    failures_.Increment();
+    log::debug("stored sums of partition {}: {}", step.name.first, step.is_done.error().detail);
+    if (step.purges) purge_outcome_ = std::unexpected(step.is_done.error());
+  }
+  if (step.is_done && !*step.is_done) {
+    kept.is_due = true;
+    kept.owes_purge = kept.owes_purge || step.purges;
+  } else if (step.is_done && step.families == nullptr && !kept.owes_purge) {
+    kept_.erase(step.name);
+  } else {
+    kept.next_check = env_.loop.now() + kBetweenChecks;
+    kept.made_for = step.families != nullptr ? std::optional(step.families->signature) : std::nullopt;
+    kept.layout = step.table != nullptr ? step.table->layout : nullptr;
+  }
+  if (step.purges) --purging_;
+  dispatch();
+  end_purges();
+}
+
+void Keeper::purge(Done<> done) {
+  menus_.purge([this, done = std::move(done)](const Result<>& erased) mutable {
+    erased ? purge_sums(std::move(done)) : done(erased);
+  });
+}
+
+void Keeper::purge_sums(Done<> done) {
+  offload(
+      env_, Pool::storage, [&shelf = shelf_] { return shelf.stored_tables(); },
+      [this, done = std::move(done)](Result<std::vector<Name>> names) mutable {
+        if (!names) return done(std::unexpected(std::move(names).error()));
+        for (const Name& name : *names) kept_.try_emplace(name);
+        for (auto& [name, kept] : kept_) kept.owes_purge = true;
+        purges_.push_back(std::move(done));
+        purge_hurries_from_ = env_.loop.now() + env_.limits.slicing_patience;
+        dispatch();
+        end_purges();
+      });
+}
+
+void Keeper::end_purges() {
+  if (purges_.empty() || purging_ > 0 || std::ranges::any_of(std::views::values(kept_), &Kept::owes_purge)) return;
+  const Result<> outcome = std::exchange(purge_outcome_, {});
+  for (Done<>& done : std::exchange(purges_, {})) done(outcome);
+}
+
+}  // namespace th::sums

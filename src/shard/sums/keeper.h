@@ -1,0 +1,124 @@
+#pragma once
+
+#include "base/limits.h"
+#include "partition/partition.h"
+#include "shard/run/spare_time.h"
+#include "shard/sums/keeper_families.h"
+#include "shard/sums/keeper_room.h"
+#include "shard/sums/menu_copy.h"
+#include "shard/sums/shelf.h"
+
+namespace th::sums {
+
+// Work that no call has caused. It shares the workers as one flow of the last principal.
+inline constexpr FlowId kKeeperFlow{UINT64_MAX - 2};
+
+// Has the sums of the menu made in every replica of this node, leader or follower, brought up to date and removed. It
+// works in steps of some milliseconds, so a call never waits for more than one. Sums only save time, so no failure here
+// matters but that of a purge. Loop thread only.
+class Keeper {
+ public:
+  struct Parts {
+    Env& env;
+    Replicas& replicas;
+    Cluster& cluster;
+    Artifacts& artifacts;
+    Scheduler& scheduler;
+    Shelf& shelf;
+    Demand& demand;
+    MenuCopy& menus;
+  };
+
+  // Blocks while it lists the stored sums.
+  explicit Keeper(Parts parts);
+
+  // Whether the replica has made or opened the sums of all families. A few new blocks may lack them.
+  bool is_warm(PartitionId partition) const;
+  // Whether the led replicas are warm for all that this node has wanted on the menu.
+  bool is_ready() const;
+  // Call it again and again with the partitions that this node is about to lead. Returns whether to wait.
+  bool prepare_to_lead(std::span<const PartitionId> partitions);
+  // Succeeds once no file holds the menu, or sums of a block that the replicas have dropped by now. Those of its
+  // successor are made first, unless that fails or takes long.
+  void purge(Done<> done);
+
+  // Null unless the node has a sound replica.
+  std::shared_ptr<const PartitionVersion> version_of(PartitionId partition) const;
+
+ private:
+  using Name = Shelf::Name;
+
+  enum class Pace : std::uint8_t {
+    spare,    // In the time that calls leave, one step at a time.
+    awaited,  // On any idle worker. Without one it takes a step every now and then.
+    lacked,   // Calls scan for want of it, so it gets a principal's share of the workers.
+  };
+
+  // One table of one replica.
+  struct Kept {
+    bool is_due = true;
+    bool is_running = false;
+    bool owes_purge = false;
+    Instant next_check;  // It is due then anyway. After a failure it is not before.
+    bool has_failed = false;
+    std::optional<std::uint64_t> made_for;  // The signature of the families that it has last finished, or failed to.
+    std::weak_ptr<const rows::Layout> layout;
+    Room room;
+  };
+
+  struct Step;
+
+  void tick();
+  void compose();
+  void look();
+  void dispatch();
+  void start(Name name, Pace pace);
+  void finish(const Step& step);
+  void purge_sums(Done<> done);
+  void end_purges();
+
+  bool is_on() const { return env_.limits.stored_sums_percent > 0; }
+  bool is_composed() const;
+  bool leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
+  std::vector<PartitionId> held_partitions() const;
+  const Families::OfTable* families_of(TableId table) const;
+  bool may_start(Name name, const Kept& kept) const;
+  Pace pace_of(Name name, const Kept& kept) const;
+
+  Env& env_;
+  Replicas& replicas_;
+  Cluster& cluster_;
+  Artifacts& artifacts_;
+  Scheduler& scheduler_;
+  Shelf& shelf_;
+  Demand& demand_;
+  MenuCopy& menus_;
+  SpareTime spare_{env_, scheduler_};
+
+  std::shared_ptr<const Families> families_;  // Null until the artifacts of the last run's menu are loaded.
+  bool composing_ = false;
+  Instant composed_at_;
+  bool has_settled_ = !is_on();  // Until then, a table without families may only be missing from an old menu.
+
+  std::map<Name, Kept> kept_;
+  std::map<PartitionId, Instant> coming_;  // Since when.
+  Instant lacked_until_;
+  Instant stepped_at_;
+  unsigned on_workers_ = 0;
+  bool in_spare_time_ = false;
+
+  std::vector<Done<>> purges_;
+  Instant purge_hurries_from_;
+  unsigned purging_ = 0;  // Steps under way.
+  Result<> purge_outcome_;
+
+  const Instant started_ = env_.loop.now();
+  Timer next_tick_;
+  Timer next_dispatch_;
+  prometheus::Counter& steps_;
+  prometheus::Counter& failures_;
+  prometheus::Gauge& cold_gauge_;
+  prometheus::Gauge& files_gauge_;
+};
+
+}  // namespace th::sums

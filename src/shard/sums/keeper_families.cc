@@ -1,0 +1,36 @@
+#include "shard/sums/keeper_families.h"
+
+#include "shard/run/find_program.h"
+#include "shard/sums/keeper_room.h"
+
+namespace th::sums {
+
+Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts) {
+  Families all{menu.edition()};
+  for (const Menu::Item& item : menu.items()) {
+    const Job& job = item->job;
+    std::shared_ptr<const Program> program = find_program(artifacts, job);
+    if (!program) {
+      all.lacks_artifacts = true;
+      all.awaits_loading |= is_live(catalog, job.native) && !artifacts.failure(job.native);
+    } else if (item->has_tops() && !menu.watched_by(item->key.function)) {
+      all.awaits_keys = true;
+    } else {
+      std::vector<Family>& families = all.tables[item->table()].families;
+      families.push_back({item, std::move(program), menu.layouts_of(item->key.function),
+                          /*by_blocks=*/families.size() >= Room::kFirstFamilies});
+    }
+  }
+  return all;
+}
+
+void Families::verify() {
+  for (auto& [id, table] : tables) {
+    std::erase_if(table.families,
+                  [](const Family& family) { return key_of(*family.program, family.item->job) != family.item->key; });
+    for (const Family& family : table.families)
+      table.signature += family_id(family.item->key, family.layouts.empty() ? nullptr : family.layouts[0].get());
+  }
+}
+
+}  // namespace th::sums

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+
+#include "catalog/catalog.h"
+#include "deploy/artifacts.h"
+#include "shard/sums/family.h"
+
+namespace th::sums {
+
+// The items of one edition of the menu that this node can make, by table. Immutable once it is shared.
+struct Families {
+  struct OfTable {
+    std::vector<Family> families;  // In the menu's order.
+    std::uint64_t signature = 0;   // Changes when a family comes or goes, or has other watched keys.
+  };
+
+  // On the loop.
+  static Families of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts);
+  // Then on a worker, as it runs guests. It leaves out any whose job does not have its key, since the sums are looked
+  // up by that alone.
+  void verify();
+
+  Menu::Edition edition;
+  std::map<TableId, OfTable> tables;
+  bool lacks_artifacts = false;  // Some item was left out because its artifact is not loaded.
+  bool awaits_loading = false;   // And that artifact is live, and has not failed to load.
+  bool awaits_keys = false;      // Some item was left out because its function has no watched keys yet.
+};
+
+}  // namespace th::sums
