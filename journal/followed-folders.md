@@ -11,5 +11,6 @@
 | A link that moves on from a file in another folder | The feed's note keeps that file's path until it is loaded and quiet | To forget it loses the rows written just before a rotation. To follow its whole folder loads files that nobody named |
 | A file that vanishes while it is read, as each packed log does | The folder is scanned again | A new session read all files once more |
 | A late file | `late_file.cc` stays: it refuses, and chooses nothing | Without it, a renamed log with keys would put old values over new ones |
+| An [early copy](bugs/copy-of-a-log-undoes-its-last-rows.md) of a log with keys | It is refused by its text, whatever its time | To refuse each file with another's first row, as without keys, stops daily lists. A stop at the truncation comes after the copy. Birth times are missing on file servers |
 
 **What is lost.** A log without keys that is rotated under one name stops the follower at its first rotation. A log in another folder that a link named only while the follower was down is never seen.

@@ -26,16 +26,37 @@ pure functions in `pg_verdicts.cc`. Commit 305858cc is the last with the census,
 - **A restore is a restart.** While the server has the start time that the note has, it has lost nothing, so even a lost slot costs only a copy.
   After a restart a pass of its own reads the log up to the table's position (`pg_history.cc`), before any look can ask for a copy. The stream
   no longer knows of that proof.
-- **A truncation is a copy.** That needs no clear in the partitions. A truncated partition looks just like one after `VACUUM FULL`, so its rows go
-  here too, as after a `DELETE`. Release 0.8.0 stopped there.
+- **A truncation is a copy.** That needs no clear in the partitions. That of one partition [stops it](#a-truncated-partition).
+- **`--end` first completes what was begun.** The note's witness is saved before its rows, so a position before it means that a batch may be stored in part.
+  To refuse instead would hit nearly every `--end` beside a busy follower, whose record is always one batch behind. If a verdict forbids the rest, the
+  partitions stay at different commits: to replay that batch we would have to keep which look had passed it, and no call has one moment across partitions anyway.
 - **A renamed column stays followed** by its number, and a renamed table by its id, since neither erases anything.
 - **A look takes no lock** on the table. The old one did, and had to yield it to avoid deadlocks.
 - **A new feed's id is a hash of its cluster's id, its table's name and its own.** A random one was lost with its record in a rescue, and its slot then
   held the server's log for ever. A restored cluster has another id, and takes the old one from the record.
 - **Copies are paced** by a budget in the note: a burst of 60, then one each 30 s. It is saved before each try, so a crash loop obeys it too.
 
+## A truncated partition
+
+The log has no word of it, and in the catalog it looks like `VACUUM FULL`. At first we copied after both. But firms prune by truncating old partitions, and
+0.8.0 promised to stop there, so an upgrade would have erased their history here. Commit 8d58f1c5 still does that.
+
+| Option | Why, or why not |
+|---|---|
+| Stop at each new file of a partition | `VACUUM FULL`, pg_repack and every new type would need an operator |
+| Look for old rows in the partition, as 0.8.0 did | A new type makes all rows young, and an empty partition has none |
+| A second publication, not by way of the root | Its log has the truncation, but a role that was given a publication cannot make one |
+| Count | Chosen. The note has the number of rows by copy and log. After the next copy the old slot is read up to its snapshot, and the copy must have as many |
+
+The count only refuses. It costs a second reading of the backlog, and a stop comes only after a whole copy. Rows that an attached partition has brought are
+left out by their age, so that they make up for no loss. If one was changed or rewritten before the copy, it still can, row for row. A row that the attaching transaction
+inserts through the parent counts as brought, which can stop the follower needlessly beside a rewrite.
+
 ## Wrong guesses
 
+- *A look that sees a transaction sees all DDL before it.* Only DDL that locks the table. The renaming of a label or a change of the publication can wait for a
+  synchronous standby, unseen, while the log gives later rows by it. The log leaves such transactions out, and `pg_stat_activity` needs rights, so a look reads the
+  `xmax` of those rows of the catalog, and counts only if each is rolled back or absent.
 - *A new partition with its first file has all its rows in the log.* Not so if the transaction that made it also truncated it: PostgreSQL then
   keeps the file, and publishes no truncation of a partition. So a partition that is made and filled in one transaction costs a copy.
 - *A copy harms nobody.* It starts after one step of a migration, and the next step would wait for its lock with all queries queued behind. An

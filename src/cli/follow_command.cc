@@ -18,7 +18,8 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
       ->type_name("FILE");
   command.add_flag("--end", options->end,
                    "Follow it no more: forget its position, let others write, and drop its slot in PostgreSQL");
-  command.add_flag("--copy-again", options->copy_again, "Copy the source beside TABLE, and then replace all its rows");
+  command.add_flag("--copy-again", options->copy_again, "Copy the source beside TABLE, and then replace all its rows")
+      ->excludes("--end");
   command.add_option("--from", options->from, "The table there, if it has another name")
       ->type_name("[SCHEMA.]NAME")
       ->group("PostgreSQL");

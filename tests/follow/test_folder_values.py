@@ -15,6 +15,7 @@ from harness import Cluster, eventually
 from servers import catches_up, following
 from small_tables import create
 
+Row = tuple[int, int, int]
 OLD = [(1, 1, 10), (2, 1, 20)]
 NEW = [(1, 1, 11), (2, 1, 21), (3, 1, 31)]
 NOTE = {"name": "note", "type": "string", "nullable": True}
@@ -61,7 +62,8 @@ def test_a_late_file_stops_it_only_if_it_would_undo_a_newer_one(cluster: Cluster
         follower.until(lambda: stored(cluster, table)[:2] == OLD)
 
 
-@pytest.mark.parametrize(("text", "copied_s"), [("", 100), (text_of([]), 100), (text_of([(9, 1, 1)]), 100), ("", 200)])
+@pytest.mark.parametrize("text", ["", text_of([]), text_of([(9, 1, 1)])], ids=["empty", "header", "new row"])
+@pytest.mark.parametrize("copied_s", [100, 200, 300])
 def test_the_copy_of_a_truncated_log_undoes_none_of_its_later_rows(
     cluster: Cluster, tmp_path: Path, text: str, copied_s: int
 ) -> None:
@@ -78,6 +80,59 @@ def test_the_copy_of_a_truncated_log_undoes_none_of_its_later_rows(
     with following(cluster, table, tmp_path) as follower:
         await_a_look(cluster, table, follower)
     assert stored(cluster, table)[:3] == NEW
+
+
+@pytest.mark.parametrize(("copied_s", "grown_s"), [(200, 0), (300, 0), (300, 400)])
+@pytest.mark.parametrize("is_loaded", [True, False])
+def test_the_copy_of_a_log_undoes_nothing_before_the_truncation(
+    cluster: Cluster, tmp_path: Path, copied_s: int, grown_s: int, is_loaded: bool
+) -> None:
+    """The log gained rows between the copy's last read and its last write, so the copy is the newer file."""
+    table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD + NEW * is_loaded), 200)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    put(log, text_of(OLD + NEW + [(9, 1, 1)] * bool(grown_s)), grown_s or 200)
+    copy = put(tmp_path / "log.csv.1", text_of(OLD), copied_s)
+    with following(cluster, table, tmp_path) as follower:
+        if grown_s and not is_loaded:  # The log is applied last.
+            await_a_look(cluster, table, follower)
+        else:
+            assert not catches_up(cluster, table, follower) and "log.csv.1: it may be a copy" in follower.failure()
+    copy.unlink()
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table)[:3] == NEW
+
+
+def test_a_whole_copy_undoes_no_row_of_its_own_tick(cluster: Cluster, tmp_path: Path) -> None:
+    """The log was truncated and written again before the clock moved on, and its name comes first."""
+    table, log = create(cluster, MOVING), put(tmp_path / "log.csv", text_of(OLD), 200)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    copy = put(tmp_path / "log.csv.1", text_of(OLD), 300)
+    put(log, text_of(NEW), 300)
+    with following(cluster, table, tmp_path) as follower:
+        assert not catches_up(cluster, table, follower) and "log.csv.1: it is older than" in follower.failure()
+    copy.unlink()
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == NEW
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "flags"),
+    [(NEW, NEW[:2], []), (OLD + NEW, NEW[:2], []), (OLD + NEW, OLD, ["--if-alike=other"])],
+    ids=["shorter list", "other values", "said to be another"],
+)
+def test_a_file_that_only_begins_like_another_is_loaded(
+    cluster: Cluster, tmp_path: Path, first: list[Row], second: list[Row], flags: list[str]
+) -> None:
+    table = create(cluster, MOVING)
+    put(tmp_path / "1.csv", text_of(first), 100)
+    put(tmp_path / "2.csv", text_of(second), 200)
+    with following(cluster, table, tmp_path, *flags) as follower:
+        await_a_look(cluster, table, follower)
+    assert stored(cluster, table) == [*second, NEW[2]]
 
 
 def test_the_late_tail_of_an_older_file_undoes_no_newer_one(cluster: Cluster, tmp_path: Path) -> None:

@@ -62,6 +62,7 @@ MIGRATIONS = [
     "alter type $_kind rename value 'x' to 'b'",
     "alter table $ drop constraint $_pkey, add primary key (account, id)",
 ]
+PRUNING = "truncate $_1"  # It erases history unless that partition is empty.
 OF_PARTITIONS = [
     partition("$_#", "from (#0) to (#9)") + "insert into $ (id, account, step) values (#1, 0, @)",
     """begin; create table $_# (like $ including defaults); alter table $_# replica identity full;
@@ -69,7 +70,7 @@ OF_PARTITIONS = [
     alter table $ attach partition $_# for values from (#0) to (#9); commit""",
     """begin; alter table $ detach partition $_1; update $_1 set step = @;
     alter table $ attach partition $_1 for values from (0) to (50); commit""",
-    "truncate $_1",
+    PRUNING,
     "vacuum full $_2",
 ]
 ERASING = ["alter table $ drop note, add note text default '@', alter note set storage external"]
@@ -184,11 +185,13 @@ def test_the_table_equals_its_source_or_the_follower_stops(
     definition = f"{TABLE} partition by range (id); {LONG}; {FIRST} {SECOND}" if is_partitioned else f"{TABLE}; {LONG}"
     pair = Pair(start_cluster(partitions=4), server, SCHEMA, definition)
     harmless = {"upkeep": UPKEEP, "migration": MIGRATIONS + OF_PARTITIONS * is_partitioned}
+    ran: set[str] = set()  # In this round.
 
     def run(statements: list[str], count: int) -> None:
         for statement in draw.choices(statements, k=count):
             print(drawn := statement.replace("@", str(draw.randrange(9))).replace("#", str(next(numbers))))
             pair.run(drawn)
+            ran.add(drawn)
 
     def happen(event: str) -> None:
         if event == "restore":
@@ -207,6 +210,7 @@ def test_the_table_equals_its_source_or_the_follower_stops(
         for _ in range(8):
             events = draw.choices([*harmless, "restart", "erasure", "restore"], [6, 8, 3, 1, 1], k=2)
             print(events)
+            ran.clear()
             if "restore" in events:
                 server.take_snapshot()
             run(WRITES, 3)
@@ -224,14 +228,18 @@ def test_the_table_equals_its_source_or_the_follower_stops(
             if is_killed:
                 follower.start()
             is_current = pair.catches_up(follower)
-            if not is_current and events == ["erasure", "restore"] and "has been dropped" in follower.failure():
-                rows = table_rows(pair.cluster, pair.name)  # The restore may have undone the drop that stopped it.
+            is_pruned = not is_current and PRUNING in ran and "rows have gone" in follower.failure()
+            is_dropped = (
+                not is_current and events == ["erasure", "restore"] and "has been dropped" in follower.failure()
+            )
+            if is_dropped or (is_pruned and ("restore" in events or "truncate $" in ran)):
+                rows = table_rows(pair.cluster, pair.name)  # The later event may have undone what stopped it.
                 follower.kill()
                 follower.start()
                 is_current = pair.catches_up(follower)
                 assert is_current or table_rows(pair.cluster, pair.name) == rows
             if not is_current:
-                assert {"erasure", "restore"} & set(events), follower.said()
+                assert is_pruned or {"erasure", "restore"} & set(events), follower.said()
                 assert "--copy-again" in follower.failure()
                 rows = table_rows(pair.cluster, pair.name)
                 assert "--copy-again" in pair.refusal()

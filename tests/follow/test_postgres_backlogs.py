@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 from exports import table_rows
-from harness import Cluster
+from harness import Cluster, eventually
 from pairs import IGNORE, NOTED, PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
 from servers import Follower, Postgres, catches_up, following
 
@@ -26,6 +26,17 @@ def swap(one: str, other: str) -> str:
     return "".join(f"alter table $ rename {old} to {new};" for old, new in [(one, "x"), (other, one), ("x", other)])
 
 
+PRUNED = {
+    "hidden_by_a_truncation": (
+        PARTITIONED,
+        "begin; truncate $; insert into $ values (1, 1, 1); truncate $_old; commit",
+    ),
+    "hidden_by_a_vacuum": (
+        SHORT,
+        "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
+    ),
+    "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
+}
 UNSEEN = {
     "unlogged_reload": (
         PARTITIONED,
@@ -36,20 +47,11 @@ UNSEEN = {
         f"""begin; truncate $; {TWO_ROWS}; alter table $_old set unlogged; update $ set step = 2;
         alter table $_old set logged; commit""",
     ),
-    "hidden_by_a_truncation": (
-        PARTITIONED,
-        "begin; truncate $; insert into $ values (1, 1, 1); truncate $_old; commit",
-    ),
-    "hidden_by_a_vacuum": (
-        SHORT,
-        "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
-    ),
     "updated_while_detached": (
         PARTITIONED,
         """create table $_3 partition of $ default; insert into $ values (100, 1, 1);
         alter table $ detach partition $_3; update $_3 set step = 2; alter table $ attach partition $_3 default""",
     ),
-    "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
     "truncated_and_rewritten": (
         PARTITIONED,
         "truncate $; insert into $ values (1, 1, 1); alter table $ alter step type int using step + 1",
@@ -183,7 +185,17 @@ def test_a_change_between_two_looks_is_followed(cluster: Cluster, server: Postgr
         assert pair.catches_up(follower), follower.said()
 
 
+@pytest.mark.parametrize("name", PRUNED)
+def test_a_truncated_partition_is_noticed_between_two_looks(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, *PRUNED[name])
+    with pair.follow() as follower:
+        assert not pair.catches_up(follower)
+        assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 1, None), (6, 1, 1, None)]
+        pair.check_broken(follower, "truncated")
+
+
 NEEDLESS = {
+    "packed_and_gained": (PARTITIONED, f"vacuum full $; {ATTACH}; insert into $ values (101, 1, 1)"),
     "attached_and_filled": (
         PARTITIONED,
         "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",
@@ -251,6 +263,40 @@ def test_an_older_transaction_swaps_new_labels(cluster: Cluster, server: Postgre
         pair.run("insert into $ values (1, 1, 1, 'x')")
     with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
+
+
+@pytest.mark.parametrize(
+    "migration", ["alter type $_label rename value 'a' to 'c'", "alter publication @ set (publish = 'insert')"]
+)
+def test_a_migration_that_waits_for_a_standby_shows_in_no_row(
+    cluster: Cluster, server: Postgres, migration: str
+) -> None:
+    """The log has its commit, and gives later changes by it, long before any session sees that."""
+    pair = Pair(cluster, server, definition=LABELS + PLAIN.replace("text", "$_label"))
+    pair.run("insert into $ values (1, 1, 1, 'a')")
+    waiting = "select pid from pg_stat_activity where wait_event = 'SyncRep'"
+    with pair.follow() as follower, ThreadPoolExecutor() as pool:
+        follower.await_following()
+        try:
+            server.run("alter system set synchronous_standby_names = 'absent'; select pg_reload_conf(), pg_sleep(0.5)")
+            pool.submit(pair.run, f"begin; savepoint s; {migration.replace('@', pair.slots()[0])}; commit")
+            eventually(lambda: server.run(waiting))
+            pair.run("set synchronous_commit = local; update $ set step = 2; insert into $ values (2, 1, 1, 'a')")
+            time.sleep(2)
+            assert table_rows(cluster, pair.name) == [(1, 1, 1, "a")]
+        finally:
+            server.run("alter system reset synchronous_standby_names; select pg_reload_conf()")
+        eventually(lambda: not server.run(waiting))
+        pair.check_copied(follower)
+
+
+def test_a_migration_that_is_rolled_back_holds_nothing_up(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=LABELS + PLAIN.replace("text", "$_label"))
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("begin; alter type $_label rename value 'a' to 'c'; rollback; insert into $ values (1, 1, 1, 'a')")
+        assert pair.catches_up(follower), follower.said()
+        assert follower.said().count("Copying") == 1, follower.said()
 
 
 def follow_with_some_columns(pair: Pair) -> AbstractContextManager[Follower]:

@@ -5,8 +5,8 @@ import signal
 import pytest
 from exports import table_rows
 from feeds import stored
-from harness import Cluster
-from pairs import NOTED, PARTITIONED, PLAIN, Pair, server
+from harness import Cluster, eventually
+from pairs import NOTED, PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from servers import Postgres, catches_up
 
 __all__ = ["server"]
@@ -19,6 +19,7 @@ PARTED_BY_ID = f"""{BY_ID} partition by range (id); create table $_1 partition o
     {FULL}; alter table $_1 replica identity full"""
 LATER = "for values from (100) to (200)"
 ADD = "insert into $ values (100, 7, 1, 'a')"
+FILL_AGAIN = "insert into $ select n, 8, 1 from generate_series(0, 9) n"
 ERASING = {
     "dropped_column": (PLAIN, "alter table $ drop note, drop other", "the column note"),
     "replaced_column": (PLAIN, "alter table $ drop note, add note text", "the column note"),
@@ -34,6 +35,16 @@ ERASING = {
         PARTITIONED,
         f"begin; create table $_3 partition of $ {LATER}; {ADD}; drop table $_3; commit",
         "a partition",
+    ),
+    "truncated_partition": (PARTITIONED, "truncate $_old; analyze $", "truncated"),
+    "truncated_and_packed": (PARTITIONED, "truncate $_old; vacuum full $", "truncated"),
+    "truncated_and_refilled": (PARTITIONED, f"begin; truncate $_old; {FILL_AGAIN}; commit", "truncated"),
+    "all_truncated": (PARTITIONED, "truncate $_old, $_new, $_next", "truncated"),
+    "emptied_while_detached": (
+        PARTITIONED,
+        """begin; alter table $ detach partition $_old; delete from $_old;
+        alter table $ attach partition $_old for values from (0) to (5); commit""",
+        "truncated",
     ),
 }
 UNLOGGED = {
@@ -55,16 +66,18 @@ UNLOGGED = {
         """begin; alter table $ rename note to x; alter table $ rename other to note; update $ set step = 2;
         alter table $ rename note to other; alter table $ rename x to note; commit""",
     ),
-    "truncated_partition": (PARTITIONED, "truncate $_old; analyze $"),
-    "truncated_and_packed": (PARTITIONED, "truncate $_old; vacuum full $"),
-    "all_truncated": (PARTITIONED, "truncate $_old, $_new, $_next"),
     "truncated_within_its_first_file": (
         PARTITIONED,
         f"begin; create table $_3 partition of $ {LATER}; {ADD}; truncate $_3; commit",
     ),
+    "truncated_empty_partition": (PARTITIONED, "truncate $_next"),
+    "packed_amid_writes": (
+        PARTITIONED,
+        "begin; delete from $ where id = 1; cluster $_old using $_old_pkey; update $ set id = 7 where id = 3; commit",
+    ),
     "detached_and_back": (
         PARTITIONED,
-        """begin; alter table $ detach partition $_old; delete from $_old;
+        """begin; alter table $ detach partition $_old; update $_old set step = 2;
         alter table $ attach partition $_old for values from (0) to (5); commit""",
     ),
     "attached_partition": (
@@ -151,6 +164,18 @@ def test_a_table_that_has_become_unfit_stops_it_until_mended(cluster: Cluster, s
     pair.run(mend)
     with pair.follow() as follower:
         pair.check_copied(follower)
+
+
+@pytest.mark.parametrize("how", ["truncate $_old", "vacuum full $"])
+def test_a_lost_slot_hides_no_truncated_partition(cluster: Cluster, server: Postgres, how: str) -> None:
+    """Without the log nothing tells the two apart."""
+    pair = migrated_unwatched(cluster, server, PARTITIONED, how)
+    eventually(
+        lambda: server.run(f"select active from pg_replication_slots where slot_name = '{pair.slots()[0]}'") == "f"
+    )
+    server.run(f"select pg_drop_replication_slot('{pair.slots()[0]}')")
+    with pair.follow() as follower:
+        pair.check_broken(follower, "truncated")
 
 
 def test_routine_work_costs_no_copy(cluster: Cluster, server: Postgres) -> None:

@@ -1,10 +1,13 @@
 """A read of one partition key sees all of a transaction of PostgreSQL, or none of it."""
 
+import shlex
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
+from conftest import StartCluster
 from feeds import stored
 from harness import PATIENCE_S, Cluster
 from pairs import PLAIN, TWO_ROWS, Pair, server
@@ -97,3 +100,68 @@ def test_a_signal_lets_a_half_stored_transaction_end(cluster: Cluster, server: P
         assert follower.process.wait(PATIENCE_S) == 0, follower.said()
     reply = cluster.request("POST", "/v1/query", {"sql": f"select count(*) as n from {pair.name}"})
     assert reply.ok()["rows"] == [{"n": 150_000}]
+
+
+def cut_a_transaction(pair: Pair) -> None:
+    """Leaves the table with the first batch of 150,000 new rows."""
+    batches = []
+
+    def admit(_method: str, _path: str, body: bytes) -> bool:
+        if len(body) > 100_000:
+            batches.append(body)
+        return len(batches) < 2
+
+    with relay(pair.cluster, admit) as url, pair.follow("--url", url, "--token", pair.cluster.token) as follower:
+        follower.await_following()
+        pair.run("insert into $ select n, n, 1 from generate_series(1, 150000) n")
+        assert "cut short" in follower.failure()
+
+
+def count_of(pair: Pair) -> int:
+    reply = pair.cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) as n from {pair.name}"})
+    return int(reply.ok()["rows"][0]["n"])
+
+
+def test_the_end_completes_a_half_stored_transaction(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    cut_a_transaction(pair)
+    cluster.cli("follow", pair.name, server.url, "--end")
+    assert count_of(pair) == 150_000
+    assert not pair.slots()
+
+
+@pytest.mark.parametrize("loss", ["drop table $", "alter table $ drop note"])
+def test_the_end_serves_no_half_that_it_cannot_complete(cluster: Cluster, server: Postgres, loss: str) -> None:
+    pair = Pair(cluster, server)
+    cut_a_transaction(pair)
+    pair.run(loss)
+    refusal = cluster.cli("follow", pair.name, server.url, "--end", check=False)
+    assert refusal.returncode == 1 and "a part of a transaction" in refusal.stderr
+    assert cluster.request("GET", f"/v1/tables/{pair.name}/rows?key=1").json()["reason"] == "table_copying"
+    cluster.cli(*shlex.split(refusal.stderr.rpartition("tallyhost ")[2]))
+    assert 0 < count_of(pair) < 150_000
+
+
+def test_the_end_completes_a_batch_that_some_partitions_lack(start_cluster: StartCluster, server: Postgres) -> None:
+    cluster = start_cluster(nodes=4, replicas=1)
+    pair = Pair(cluster, server)
+
+    def read(account: int) -> Any:
+        return cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()
+
+    with pair.follow() as follower:
+        follower.await_following()
+        needed = {1, cluster.status()["catalog"]["leader"]}
+        away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
+        free = next(account for account in range(60) if read(account)["node"] != away)
+        cluster.kill(away)
+        pair.run("insert into $ select n, n, 1 from generate_series(0, 59) n")
+        follower.until(lambda: read(free)["rows"])
+        follower.kill()
+    cluster.kill(1)  # It would go on sending the batch.
+    cluster.start(1)
+    cluster.start(away)
+    cluster.await_healthy()
+    assert count_of(pair) < 60
+    cluster.cli("follow", pair.name, server.url, "--end")
+    assert count_of(pair) == 60

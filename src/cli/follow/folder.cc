@@ -5,6 +5,8 @@
 
 #include <absl/time/clock.h>
 
+#include <ranges>
+
 #include "base/codec.h"
 #include "cli/follow/folder_scan.h"
 #include "cli/follow/late_file.h"
@@ -24,6 +26,8 @@ constexpr Duration kShortestPause = 50ms;
 constexpr int kPausesForAScan = 4;
 // A growing file is hashed from its start for a twentieth of the time at most, to find edits of its loaded rows.
 constexpr int kPausesForAHash = 20;
+// A log is copied just after its last row. So of the files with one first key, only the latest few are compared.
+constexpr std::size_t kMostOriginals = 16;
 
 struct Watched : FolderFile {
   Clock::time_point look_again = Clock::time_point::max();  // For an end that its writer may have finished by then.
@@ -32,11 +36,13 @@ struct Watched : FolderFile {
   Clock::time_point next_hash;
   std::optional<Applied> applied;  // Unless it has changed since that was found out.
   Applied applied_before;          // The same before its latest rows were sent.
+  Applied queued;                  // What it will have once the batch that is being checked is sent.
+  bool was_cut_unseen = false;     // See confirm_loss().
 
   void read_anew() {
     loaded.reset();
     applied.reset();
-    applied_before = {};
+    applied_before = queued = {};
     is_due = true;
   }
 
@@ -61,6 +67,17 @@ struct Watched : FolderFile {
   // Whether the file that was read is the one that was scanned, and its path still had it when it was named.
   Result<> confirm(const load::NamedFile& read) const {
     if (!read.made_up_name && read.file.snapshot().inode() == stamp.inode) return {};
+    return has_changed();
+  }
+
+  // If it has lost its rows since the scan, that has missed their copy, which must meet its record first. A busy log
+  // never stays as it was scanned, so one more scan has to do.
+  Result<> confirm_loss(const CheckedFile& read) {
+    const bool is_unseen = applied && applied->gone > 0 && read.snapshot().modified_ns() != stamp.modified_ns;
+    return is_unseen && !std::exchange(was_cut_unseen, true) ? has_changed() : Result<>();
+  }
+
+  std::unexpected<Error> has_changed() const {
     return fail(Code::failed, "changed", "{} has just been replaced", path);
   }
 };
@@ -249,9 +266,13 @@ class Folder {
     for (std::size_t at = 0; at < files.size(); ++at) {
       TH_TRY(batch[at]->confirm(files[at]));
       if (is_ordered()) batch[at]->applied = TH_TRY(find_applied(files[at]));
+      TH_TRY(batch[at]->confirm_loss(files[at].file));
     }
     // A refusal changes no record, so the next start repeats it.
-    for (std::size_t at = 0; is_ordered() && at < files.size(); ++at) TH_TRY(check_order(*batch[at], files[at].file));
+    for (std::size_t at = 0; is_ordered() && at < files.size(); ++at) {
+      TH_TRY(check_order(*batch[at], files[at].file));
+      batch[at]->queued = all_of(files[at].file);
+    }
     const std::vector<load::OpenFile> opened = TH_TRY(loader_.open(files));
     FeedState state = state_;
     for (std::size_t at = 0; at < files.size(); ++at)
@@ -264,10 +285,19 @@ class Folder {
     return {};
   }
 
+  static Applied all_of(const CheckedFile& file) {
+    return {.rows = file.rows(),
+            .begun = file.rows(),
+            .written_ns = file.snapshot().modified_ns(),
+            .first_row = file.rows() > 0 ? file.first_row(kMaxColumns) : 0};
+  }
+
   static void note_sent(Watched& file, const CheckedFile& sent) {
+    file.queued = {};
+    file.was_cut_unseen = false;
     if (sent.can_go_on()) file.loaded = auto(sent);
     if (file.applied && file.applied->rows < sent.rows())
-      file.applied_before = std::exchange(*file.applied, {sent.rows(), sent.rows(), sent.snapshot().modified_ns()});
+      file.applied_before = std::exchange(*file.applied, all_of(sent));
   }
 
   // No row may be sent over that of a newer file.
@@ -276,6 +306,8 @@ class Folder {
     if (own.rows == late_file.rows()) return {};
     TH_TRY(check_emptied_files(late_file));
     for (Watched* newer : oldest_first_) {
+      if (newer != &late && newer->stamp.modified_ns == late.stamp.modified_ns)
+        TH_TRY(check_tie(own, late_file, *newer));
       if (newer->stamp.modified_ns <= late.stamp.modified_ns) continue;
       if (!newer->applied) newer->applied = TH_TRY(look_ahead(*newer));
       TH_TRY(check_gone_rows(late_file, newer->path, *newer->applied));
@@ -286,16 +318,46 @@ class Folder {
       TH_TRY(newer->confirm(read));
       for (const RowClash& clash : clashes) TH_TRY(check_late_rows(follower_.table(), late_file, read.file, clash));
     }
+    return follower_.options().choices.alike_is_other ? Result<>() : check_originals(late, own, late_file);
+  }
+
+  // Names cannot decide between a log's copy and what was written just after its truncation. They do between two files
+  // that are overwritten together.
+  static Result<> check_tie(const Applied& own, const CheckedFile& late_file, const Watched& other) {
+    if (!other.applied || other.applied->gone == 0 || !opens_alike(late_file, *other.applied)) return {};
+    if (own.gone > 0 && opens_alike(late_file, own)) return {};
+    if (other.queued.rows > 0) return is_too_late(late_file, other.path);
+    return check_gone_rows(late_file, other.path, *other.applied);
+  }
+
+  // A copy is newer than the rows that its original gained while it was made, so times do not show that it is late.
+  Result<> check_originals(const Watched& late, const Applied& own, const CheckedFile& late_file) const {
+    std::size_t compared = 0;
+    for (const Watched* other : oldest_first_ | std::views::reverse) {
+      const Applied ahead = other->queued.rows > 0 ? other->queued : other->applied.value_or(Applied());
+      if (other == &late || ahead.begun <= late_file.rows() || !opens_alike(late_file, ahead)) continue;
+      if (++compared > kMostOriginals) break;
+      const bool is_copy = begins_with_file(other->path, late_file);
+      std::error_code gone;
+      if (fs::file_size(other->path, gone) < other->stamp.size_bytes || gone) return other->has_changed();
+      if (!is_copy) continue;
+      const CheckedFile original = TH_TRY(CheckedFile::check(follower_.table().schema(), reading_, other->path));
+      if (original.rows() < ahead.begun) return other->has_changed();
+      TH_TRY(check_copied_rows(follower_.table(), late_file, original,
+                               {{own.rows, late_file.rows()}, {late_file.rows(), ahead.begun}}));
+    }
     return {};
   }
 
   Result<> check_emptied_files(const CheckedFile& late_file) {
     std::vector<std::string> newer;
     for (const auto& [whole_path, stamp] : empty_) {
-      if (stamp.modified_ns > late_file.snapshot().modified_ns()) newer.push_back(whole_path);
+      if (stamp.modified_ns >= late_file.snapshot().modified_ns()) newer.push_back(whole_path);
     }
     for (const SourceRecord& record : TH_TRY(follower_.table().find_sources(follower_.client(), newer)))
-      TH_TRY(check_gone_rows(late_file, record.name, {.written_ns = record.origin->modified_ns, .gone = record.rows}));
+      TH_TRY(check_gone_rows(
+          late_file, record.name,
+          {.written_ns = record.origin->modified_ns, .gone = record.rows, .first_row = record.first_row}));
     return {};
   }
 

@@ -57,6 +57,7 @@ struct Applied {
   std::uint64_t begun = 0;      // and some partitions may have taken any up to here.
   std::int64_t written_ns = 0;  // They had all been written by then. Zero if that is not known.
   std::uint64_t gone = 0;       // So many are only in the table, as the file has been truncated or replaced.
+  std::uint64_t first_row = 0;  // The hash of its key.
 };
 
 struct RowRange {

@@ -51,6 +51,8 @@ class Follower {
   // Makes the record if there is none, fences every earlier follower, and makes the choice of reading last. If
   // is_closed(), that takes --copy-again or --skip-lost.
   Result<> take_over();
+  // Only its first two steps.
+  Result<> fence_predecessors();
   // Whether a rescue may have taken changes that count as stored.
   bool is_closed() const { return is_closed_; }
   // Fences the source's followers, forgets its record and ends its mirror.
@@ -87,7 +89,6 @@ class Follower {
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
   Result<> read_record();
   Result<> take_ticket();
-  Result<> fence_predecessors();
   Result<> read_table_again();
   void become_successor();
   Result<> check_not_ended_earlier();

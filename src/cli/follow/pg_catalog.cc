@@ -19,8 +19,16 @@ namespace {
 
 // In these queries, `t` is the table's row of pg_class. Fields that some servers lack are read through to_jsonb.
 
-// Labels and fields may lie within domains, arrays, ranges and composites. No built-in type changes. A domain has the
-// category and the output function of its base.
+// The types just within those of `within`. Labels and fields may lie in domains, arrays, ranges and composites.
+constexpr std::string_view kInnerTypes = R"(
+  SELECT unnest((
+    SELECT ARRAY[typbasetype, typelem] ||
+      ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid) ||
+      ARRAY(SELECT rngsubtype FROM pg_range r WHERE typtype IN ('r', 'm')
+            AND id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))
+    FROM pg_type WHERE oid = id)) FROM within)";
+
+// No built-in type changes. A domain has the category and the output function of its base.
 constexpr std::string_view kColumns = R"(
   SELECT attname AS name, quote_ident(attname) AS quoted, attnum AS number, attgenerated <> '' AS is_generated,
     atttypid = 'timestamp'::regtype AS lacks_zone,
@@ -28,13 +36,7 @@ constexpr std::string_view kColumns = R"(
        WHEN typoutput = 'float4out'::regproc THEN 'float4' WHEN typoutput = 'float8out'::regproc THEN 'float8'
        ELSE 'literal' END FROM pg_type WHERE oid = atttypid) AS spelling,
     concat_ws(' ', a.xmin, CASE WHEN atttypid >= 16384 THEN (
-      WITH RECURSIVE within(id) AS (
-        SELECT a.atttypid UNION SELECT unnest((
-          SELECT ARRAY[typbasetype, typelem] ||
-            ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid) ||
-            ARRAY(SELECT rngsubtype FROM pg_range r WHERE typtype IN ('r', 'm')
-                  AND id IN (rngtypid, (to_jsonb(r)->>'rngmultitypid')::oid))
-          FROM pg_type WHERE oid = id)) FROM within)
+      WITH RECURSIVE within(id) AS (SELECT a.atttypid UNION {inner_types})
       SELECT string_agg(concat(
         ARRAY(SELECT e.oid || ':' || e.xmin FROM pg_enum e WHERE enumtypid = id ORDER BY e.oid),
         ARRAY(SELECT f.xmin FROM pg_attribute f WHERE attrelid = (SELECT typrelid FROM pg_type WHERE oid = id)
@@ -69,6 +71,20 @@ constexpr std::string_view kPublishedBySchema = R"(
    AND refclassid = 'pg_namespace'::regclass WHERE pnpubid = p.oid AND classid = 'pg_class'::regclass
    AND objid = t.oid))";
 
+// A visible row's xmax is the transaction or savepoint that replaces it. It stays there after a rollback.
+constexpr std::string_view kBeingAltered = R"(
+  WITH RECURSIVE within(id) AS (
+    SELECT atttypid FROM pg_attribute WHERE attrelid = t.oid AND atttypid >= 16384 UNION {inner_types})
+  SELECT FROM (
+    SELECT e.xmax FROM within, LATERAL (SELECT xmax FROM pg_enum WHERE enumtypid = id OFFSET 0) e
+    UNION ALL SELECT xmax FROM pg_publication WHERE pubname = {publication}
+    UNION ALL SELECT r.xmax FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid
+      WHERE pubname = {publication} AND prrelid = t.oid) replaced(by),
+    (SELECT pg_snapshot_xmin(pg_current_snapshot())::text::int8) oldest(running),
+    LATERAL (SELECT (replaced.by::text::int8 - running) & 4294967295) since(ids)
+  WHERE CASE WHEN replaced.by <> '0' AND ids < 2147483648
+    THEN pg_xact_status((running + ids)::text::xid8) <> 'aborted' END)";
+
 constexpr std::string_view kLook = R"(
   DEALLOCATE ALL; PREPARE look AS SELECT pg_postmaster_start_time(), (extract(epoch FROM now()) * 1e6)::int8,
     CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END,
@@ -79,7 +95,8 @@ constexpr std::string_view kLook = R"(
      FROM pg_publication p WHERE pubname = {publication}),
     array_to_json(ARRAY(SELECT to_json(one) FROM ({columns}) one)),
     array_to_json(ARRAY(SELECT to_json(one) FROM ({parts}) one)),
-    array_to_json(ARRAY(SELECT to_json(one) FROM ({keys}) one))
+    array_to_json(ARRAY(SELECT to_json(one) FROM ({keys}) one)),
+    EXISTS ({being_altered})
   FROM (SELECT) always LEFT JOIN pg_class t ON oid = {id}
     AND NOT EXISTS (SELECT FROM pg_class WHERE oid = to_regclass({name}) AND oid <> {id} AND relkind IN ('r', 'p')))";
 
@@ -95,11 +112,15 @@ PgSnapshot parse_snapshot(const std::string& text) {
 
 Result<PgCatalog> PgCatalog::open(PgConnection& connection, const PgTable& table, const std::string& publication) {
   const std::string_view by_schema = connection.server_version() >= 150'000 ? kPublishedBySchema : "NULL";
+  const std::string published = TH_TRY(connection.literal(publication));
+  const auto fill = [&](std::string_view query) {
+    return fmt::format(fmt::runtime(query), fmt::arg("inner_types", kInnerTypes), fmt::arg("publication", published));
+  };
   std::ignore = TH_TRY(connection.run(
-      "{}",
-      fmt::format(kLook, fmt::arg("id", table.id), fmt::arg("name", TH_TRY(connection.literal(table.name))),
-                  fmt::arg("publication", TH_TRY(connection.literal(publication))), fmt::arg("by_schema", by_schema),
-                  fmt::arg("columns", kColumns), fmt::arg("parts", kParts), fmt::arg("keys", kKeys))));
+      "{}", fmt::format(kLook, fmt::arg("id", table.id), fmt::arg("name", TH_TRY(connection.literal(table.name))),
+                        fmt::arg("publication", published), fmt::arg("by_schema", by_schema),
+                        fmt::arg("columns", fill(kColumns)), fmt::arg("parts", kParts), fmt::arg("keys", kKeys),
+                        fmt::arg("being_altered", fill(kBeingAltered)))));
   return PgCatalog(connection);
 }
 
@@ -114,6 +135,7 @@ Result<PgLook> PgCatalog::look() const {
                 .name = row.at(5),
                 .is_partitioned = row.at(6) == "p",
                 .publication = row.at(7),
+                .is_being_altered = row.at(11) == "t",
                 .columns = Json::parse(row.at(8)),
                 .parts = Json::parse(row.at(9)),
                 .keys = Json::parse(row.at(10))};

@@ -1,6 +1,7 @@
 #include "cli/follow/pg_copy.h"
 
 #include "cli/follow/change_sink.h"
+#include "cli/follow/pg_pruning.h"
 #include "cli/follow/pg_rows.h"
 #include "cli/follow/pg_watch.h"
 
@@ -31,8 +32,8 @@ Result<PgColumns> check_source(const PgLook& look, const Schema& schema, const R
 // One try, into one stage.
 class Copy {
  public:
-  Copy(Follower& stage, const PgSession& session, const PgMirror* earlier)
-      : stage_(stage), session_(session), connection_(session.connection), earlier_(earlier) {}
+  Copy(Follower& stage, const PgSession& session, const PgMirror* earlier, Lsn position)
+      : stage_(stage), session_(session), connection_(session.connection), earlier_(earlier), position_(position) {}
 
   Result<> fill(PgFeed feed, const std::string& publication) {
     mirror_.slot = session_.slots.name_for(stage_.table().id().value);
@@ -51,11 +52,7 @@ class Copy {
     ChangeSink sink(stage_, /*by_version=*/false, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
     });
-    if (const Result<> copied = copy_watched(look, columns, sink); !copied) {
-      // What has gone since the snapshot is no loss yet. The next try judges that by the rows of the table.
-      const std::string& reason = copied.error().reason;
-      return reason == kSourceGap || reason == kNeedsCopy ? needs_copy("it was altered while it was copied") : copied;
-    }
+    TH_TRY(copy_checked(look, columns, sink));
     TH_TRY(sink.flush());
     feed.mirror = mirror_;
     sink.reach(0, {mirror_.witness.commit, 0});
@@ -72,7 +69,23 @@ class Copy {
     std::ignore = TH_TRY(connection_.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ"));
     const auto made = TH_TRY(connection_.run("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput USE_SNAPSHOT", mirror_.slot));
     mirror_.witness = {parse_lsn(made.at(0).at(1))};
+    mirror_.count.through = mirror_.witness.commit;
     return catalog.look();
+  }
+
+  // Ends that transaction.
+  Result<> copy_checked(const PgLook& look, const PgColumns& columns, ChangeSink& sink) {
+    std::optional<PgPruningCheck> pruning;
+    if (earlier_ != nullptr && may_be_pruned(earlier_->catalog, look))
+      TH_TRY(pruning.emplace(session_, *earlier_, position_, look).check_log_is_kept());
+    if (const Result<> copied = copy_watched(look, columns, sink); !copied) {
+      // What has gone since the snapshot is no loss yet. The next try judges that by the rows of the table.
+      const std::string& reason = copied.error().reason;
+      return reason == kSourceGap || reason == kNeedsCopy ? needs_copy("it was altered while it was copied") : copied;
+    }
+    if (pruning) TH_TRY(pruning->count_attached_rows());
+    std::ignore = TH_TRY(connection_.run("COMMIT"));
+    return pruning ? pruning->compare(mirror_.count) : Result<>();
   }
 
   // COPY goes by the present catalog, to which a table that was written anew since the snapshot looks empty. So the
@@ -84,7 +97,6 @@ class Copy {
     const auto named = TH_TRY(connection_.run("{}; SELECT {}::regclass::oid", PgEncoding::kConverted,
                                               TH_TRY(connection_.literal(look.name))));
     if (parse_id(named.at(0).at(0)) != look.table) return needs_copy("{} has been renamed", look.name);
-    std::ignore = TH_TRY(connection_.run("COMMIT"));
     return {};
   }
 
@@ -99,6 +111,7 @@ class Copy {
     PgRows::Row row;
     for (FeedPosition position; const std::optional<std::string_view> next = TH_TRY(connection_.next_line());) {
       ++position.minor;
+      ++mirror_.count.rows;
       pg::parse_copy_line(line = *next, tuple);
       TH_TRY(rows.arrange(tuple, std::nullopt, row));
       const Result<> read = rows.read(row);
@@ -123,6 +136,7 @@ class Copy {
   const PgSession& session_;
   PgConnection& connection_;
   const PgMirror* earlier_;
+  Lsn position_;  // Of that.
   PgMirror mirror_;
 };
 
@@ -150,7 +164,8 @@ Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& 
   TH_TRY(session.slots.drop_others(feed.slot()));  // No earlier stage can be swapped in any more.
   // The old slot is only there to prove the server's history, should that restart during the copy.
   if (!TH_TRY(session.slots.has_room())) TH_TRY(session.slots.drop_others(""));
-  const Result<> filled = Copy(stage, session, earlier).fill(feed, publication);
+  const Lsn position = earlier != nullptr ? follower.state().positions.at(0).major : 0;
+  const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication);
   if (filled) return follower.swap(std::move(stage));
   if (!filled.error().retryable()) std::ignore = drop_try(follower, feed);
   return filled;

@@ -22,6 +22,9 @@ struct PgSnapshot {
 // What PostgreSQL's catalog said of one table at one moment. A *version* is the xmin of a row of the catalog: any
 // change of the row gives it another, even one that is undone later, and no vacuum does.
 struct PgLook {
+  // Whether it has all DDL by which the log gives this transaction's changes.
+  bool covers(std::uint32_t transaction) const { return !is_being_altered && snapshot.sees(transaction); }
+
   struct Column {
     std::string name;
     std::string quoted;  // For SQL.
@@ -55,6 +58,9 @@ struct PgLook {
   std::string name;         // With its schema, and quoted for SQL.
   bool is_partitioned = false;
   std::string publication;  // The ids and versions of the rows by which that has the table.
+  // A transaction that it does not see has changed a label or the publication. Neither locks writers out, and the log
+  // has a commit before sessions see it: under a synchronous standby, for any length of time.
+  bool is_being_altered = false;
   std::vector<Column> columns;
   std::vector<Part> parts;
   std::vector<Key> keys;  // The oldest first.

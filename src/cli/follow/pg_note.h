@@ -2,6 +2,7 @@
 
 #include "base/level.h"
 #include "cli/follow/pg_key_spellings.h"
+#include "cli/follow/pg_row_count.h"
 #include "cli/follow/pg_verdicts.h"
 #include "partition/source_record.h"
 
@@ -19,6 +20,9 @@ struct PgWitness {
 
 // What a follower knows of the copy that has made the table's rows, and of the log since then.
 struct PgMirror {
+  // Whether a table at this position has all of each transaction that it may have a part of.
+  bool is_whole_at(Lsn position) const { return position >= witness.least_log_end(); }
+
   std::string slot;
   std::string publication;  // The slot's own has its name.
   PgCatalogHash catalog;
@@ -26,6 +30,7 @@ struct PgMirror {
   PgWitness witness;
   std::string server_start;  // Of the last server that has proved to have all that the table has.
   bool has_gone_back = false;
+  PgRowCount count;
 };
 
 struct PgFeed {

@@ -3,7 +3,6 @@
 #include <absl/strings/str_replace.h>
 
 #include "cli/follow/pg_encoding.h"
-#include "cli/follow/pg_note.h"
 
 namespace th::follow {
 
@@ -88,6 +87,22 @@ Result<std::optional<pg::Message>> receive_message(PgConnection& connection, Dur
   if (ended) return fail(Code::unavailable, "postgres", "PostgreSQL has ended the stream of changes");
   if (!message) return std::nullopt;
   return TH_TRY(pg::parse_message(*message));
+}
+
+Result<> read_log_again(PgConnection& connection, const PgMirror& mirror, Lsn from,
+                        const std::function<Result<bool>(const pg::Message&)>& take,
+                        const std::function<std::unexpected<Error>(std::string_view cause)>& unreadable) {
+  TH_TRY(start_replication(connection, mirror.slot, mirror.publication, from));
+  for (Clock::time_point asked; !is_stopping();) {
+    if (Clock::now() - asked >= kReportInterval / 10) {
+      asked = Clock::now();
+      TH_TRY(connection.send(pg::status_update(0, 0, /*wants_reply=*/true)));
+    }
+    const auto message = receive_message(connection, kReportInterval / 10);
+    if (!message && !message.error().retryable()) return unreadable(message.error().detail);
+    if (const std::optional<pg::Message>& next = TH_TRY(message); next && TH_TRY(take(*next))) return {};
+  }
+  return fail(Code::unavailable, "stopped", "the command was stopped");
 }
 
 }  // namespace th::follow

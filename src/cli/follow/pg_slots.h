@@ -2,6 +2,7 @@
 
 #include "cli/follow/follower.h"
 #include "cli/follow/pg_messages.h"
+#include "cli/follow/pg_note.h"
 #include "cli/follow/pg_table.h"
 
 namespace th::follow {
@@ -34,5 +35,10 @@ class PgSlots {
 Result<> start_replication(PgConnection& connection, const std::string& slot, const std::string& publication, Lsn from);
 // Waits up to `timeout` if none has arrived. It lasts until the next call.
 Result<std::optional<pg::Message>> receive_message(PgConnection& connection, Duration timeout);
+// Gives `take` the log of the mirror's slot until that is satisfied, and releases none of it. `unreadable` makes the
+// error for a log that the server cannot give.
+Result<> read_log_again(PgConnection& connection, const PgMirror& mirror, Lsn from,
+                        const std::function<Result<bool>(const pg::Message&)>& take,
+                        const std::function<std::unexpected<Error>(std::string_view cause)>& unreadable);
 
 }  // namespace th::follow

@@ -2,7 +2,6 @@
 
 #include "base/hash.h"
 #include "cli/follow/pg_note.h"
-#include "cli/follow/pg_slots.h"
 #include "cli/printing.h"
 
 namespace th::follow {
@@ -84,7 +83,7 @@ Result<PgSource> find_source(const Options& options, PgConnection& connection) {
               printable(same->name));
 }
 
-Result<> end_source(const Options& options, PgConnection& connection) {
+Result<std::string> find_source_to_end(const Options& options, PgConnection& connection) {
   std::vector<Source> found = TH_TRY(find_meant(options, connection));
   if (found.empty()) found = TH_TRY(find_unrecorded(options, connection));
   if (found.size() > 1) {
@@ -101,11 +100,7 @@ Result<> end_source(const Options& options, PgConnection& connection) {
                 "name. Slots without a running follower: {1}",
                 options.table, idle.at(0).at(0));
   }
-  Follower follower = TH_TRY(Follower::open(options, found[0].name));
-  const std::uint64_t feed = TH_TRY(feed_id_of(follower));
-  if (!follower.is_closed()) TH_TRY(follower.take_over());
-  TH_TRY(TH_TRY(PgSlots::claim(follower, connection, feed)).drop_others(""));
-  return follower.end();
+  return found[0].name;
 }
 
 }  // namespace th::follow

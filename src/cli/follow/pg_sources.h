@@ -16,7 +16,7 @@ Result<PgSource> find_source(const Options& options, PgConnection& connection);
 // lost.
 Result<std::uint64_t> feed_id_of(const Follower& follower);
 
-// For --end: drops the slots and forgets the record. The table there need not exist any more.
-Result<> end_source(const Options& options, PgConnection& connection);
+// The name of the source that --end means. The table there need not exist any more.
+Result<std::string> find_source_to_end(const Options& options, PgConnection& connection);
 
 }  // namespace th::follow

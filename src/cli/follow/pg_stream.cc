@@ -39,16 +39,24 @@ Result<> PgStream::run() {
   return finished;
 }
 
+// Neither a signal nor a verdict may cut a transaction of which a part is stored.
+bool PgStream::is_done() {
+  if (transaction_) return is_stopping() && sink_.state().sent.empty();
+  return is_stopping() || (follower_.options().end && mirror_.is_whole_at(sink_.state().positions.front().major));
+}
+
 Result<> PgStream::read() {
-  // Neither a signal nor a verdict may cut a transaction of which a part is stored.
-  for (bool idle = false; !is_stopping() || (transaction_ && !sink_.state().sent.empty());) {
+  for (bool idle = false; !is_done();) {
     if (!transaction_ && watch_.is_due()) {
       TH_TRY(watch_.look());
       reported_ = {};  // The answer to the next report shows whether the log has more.
     }
     const std::optional<pg::Message> message = TH_TRY(receive_message(connection_, idle ? kIdleWait : 0us));
     idle = !message;
-    if (message) TH_TRY(std::visit([this](const auto& one) { return this->take(one); }, *message));
+    if (message) {
+      TH_TRY(std::visit([this](const auto& one) { return this->take(one); }, *message));
+      counter_.take(*message);
+    }
     TH_TRY(sink_.send_if_due(idle));
     TH_TRY(report(/*at_once=*/false));
   }

@@ -21,10 +21,11 @@ class PgStream {
   PgStream(Follower& follower, PgConnection& connection, PgMirror& mirror, PgWatch& watch, PgRows& rows,
            PgEncoding& encoding, SafePosition& safe, std::function<Bytes()> note);
 
-  // It succeeds only once the follower is stopping.
+  // It succeeds only once the follower is stopping, or with --end once the table is whole.
   Result<> run();
 
  private:
+  bool is_done();
   Result<> read();
   Result<> report(bool at_once);
   Result<> take(const pg::Keepalive& keepalive);
@@ -49,6 +50,7 @@ class PgStream {
   PgEncoding& encoding_;
   SafePosition& safe_;
   const std::uint32_t table_;
+  PgRowCounter counter_{table_, mirror_.count};
   ChangeSink sink_;
   std::optional<pg::Begin> transaction_;
   std::uint64_t numbers_ = 0;                          // That its changes have taken.

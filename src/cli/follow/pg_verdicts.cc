@@ -1,5 +1,7 @@
 #include "cli/follow/pg_verdicts.h"
 
+#include <ranges>
+
 #include "base/contains.h"
 #include "base/hash.h"
 
@@ -86,6 +88,19 @@ Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema
     return needs_copy("{} or a partition has been truncated, written anew or attached again", now.name);
   for (const PgLook::Part& part : Parts(parts).subspan(known.size())) TH_TRY(judge_new_part(now, part));
   return {};
+}
+
+bool may_be_pruned(const PgCatalogHash& before, const PgLook& now) {
+  std::vector<PgLook::Part> known = known_first(now, before);
+  known.resize(before.parts);
+  return now.is_partitioned && hash_files(known) != before.files_hash;
+}
+
+std::vector<PgLook::Part> attached_parts(const PgCatalogHash& before, const PgLook& now) {
+  std::vector<PgLook::Part> attached;
+  for (const PgLook::Part& part : known_first(now, before) | std::views::drop(before.parts))
+    if (part.was_attached) attached.push_back(part);
+  return attached;
 }
 
 // The transaction that makes a table can truncate it within its first file. The link may be from a savepoint of that,

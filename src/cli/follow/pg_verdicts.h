@@ -17,12 +17,14 @@ std::unexpected<Error> needs_copy(fmt::format_string<Arguments...> why, Argument
   return fail(Code::conflict, kNeedsCopy, why, std::forward<Arguments>(arguments)...);
 }
 
+inline constexpr std::string_view kMayHoldMore =
+    ", so the table may hold what its source has lost. To replace its rows with a new copy, give --copy-again once. To "
+    "keep them and follow no more, give --end";
+
 template <class... Arguments>
 std::unexpected<Error> broken_off(fmt::format_string<Arguments...> why, Arguments&&... arguments) {
-  return fail(Code::conflict, kSourceGap,
-              "{}, so the table may hold what its source has lost. To replace its rows with a new copy, give "
-              "--copy-again once. To keep them and follow no more, give --end",
-              fmt::format(why, std::forward<Arguments>(arguments)...));
+  return fail(Code::conflict, kSourceGap, "{}{}", fmt::format(why, std::forward<Arguments>(arguments)...),
+              kMayHoldMore);
 }
 
 inline std::unexpected<Error> gone_back() { return broken_off("PostgreSQL has gone back to an earlier state"); }
@@ -45,6 +47,12 @@ struct PgCatalogHash {
 
 // Of all changes since `before`, only a new partition lets it go on, if that was never attached and has its first file.
 Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema);
+
+// The log has no truncation of a partition, and in the catalog that looks like VACUUM FULL. So if a partition that
+// `before` knew has another file, or has been attached again, only a count can show that a copy erases no history.
+bool may_be_pruned(const PgCatalogHash& before, const PgLook& now);
+// Those that have come since `before`, and may have brought rows that the log lacks.
+std::vector<PgLook::Part> attached_parts(const PgCatalogHash& before, const PgLook& now);
 
 // The log has a change that this transaction made in this partition. The look sees the transaction.
 Result<> judge_partition(const PgLook& now, std::uint32_t partition, std::uint32_t transaction);

@@ -25,7 +25,7 @@ Result<> PgWatch::check_catalog() {
   TH_TRY(judge_look(mirror_->catalog, now, *schema_));
   mirror_->catalog = PgCatalogHash::of(now, *schema_, PgColumns::match(*schema_, now, mirror_->catalog.numbers));
   last_ = std::move(now);
-  std::erase_if(unseen_, [this](std::uint32_t transaction) { return last_.snapshot.sees(transaction); });
+  std::erase_if(unseen_, [this](std::uint32_t transaction) { return last_.covers(transaction); });
   return {};
 }
 
@@ -33,15 +33,14 @@ Result<> PgWatch::look() {
   const Clock::time_point began = Clock::now();
   TH_TRY(check_catalog());
   if (moments_.size() == kMostMoments) moments_.pop_back();
-  moments_.push_back({last_.flushed, last_.time_us});
+  if (!last_.is_being_altered) moments_.push_back({last_.flushed, last_.time_us});
   const auto took = std::chrono::duration_cast<Duration>(Clock::now() - began);
   due_ = began + std::clamp(kTimesIdle * took, kReportInterval / 2, took + kLongestGap);
   return {};
 }
 
 void PgWatch::expect(std::uint32_t transaction) {
-  if (!last_.snapshot.sees(transaction) && (unseen_.empty() || unseen_.back() != transaction))
-    unseen_.push_back(transaction);
+  if (!last_.covers(transaction) && (unseen_.empty() || unseen_.back() != transaction)) unseen_.push_back(transaction);
 }
 
 Result<> PgWatch::see_expected() {

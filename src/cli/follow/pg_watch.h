@@ -21,7 +21,7 @@ class PgWatch {
   Result<> look();
   // Rows of this transaction are about to be stored.
   void expect(std::uint32_t transaction);
-  // Looks until one look has seen all those. The log has a commit a moment before other sessions see it.
+  // Looks until one look covers all those. The log has a commit a moment before other sessions see it.
   Result<> see_expected();
   // A bad record or an error of the server may come from DDL. If so, it gives the verdict on that in its place.
   Result<> explain(const Result<>& outcome);

@@ -12,6 +12,12 @@
 namespace th::follow {
 namespace {
 
+Result<bool> is_whole(const Follower& follower) {
+  if (!follower.has_mirror()) return true;
+  const std::optional<PgMirror> mirror = TH_TRY(TH_TRY(PgNote::of(follower.state())).read_feed()).mirror;
+  return !mirror || mirror->is_whole_at(follower.state().positions.at(0).major);
+}
+
 class Postgres {
  public:
   Postgres(Follower& follower, const ReadOptions& reading, std::uint32_t table, std::uint64_t feed, Client watcher)
@@ -29,6 +35,13 @@ class Postgres {
       if (outcome.error().reason != kNeedsCopy) return outcome;
       doubt_ = {feed_.slot(), outcome.error().detail};
     }
+    return {};
+  }
+
+  // Stores the rest of all transactions that an earlier follower may have stored in part. It never copies.
+  Result<> complete() {
+    while (!is_stopping() && !TH_TRY(is_whole(follower_))) TH_TRY(step());
+    if (is_stopping()) return fail(Code::unavailable, "stopped", "the command was stopped");
     return {};
   }
 
@@ -95,18 +108,11 @@ class Postgres {
 
   Result<> prove_history(PgConnection& connection, const PgMirror& mirror, Lsn slot_start) const {
     PgHistory history(mirror.catalog.table, mirror.witness, position(), slot_start);
-    TH_TRY(start_replication(connection, mirror.slot, mirror.publication, history.start()));
-    for (Clock::time_point asked; !is_stopping();) {
-      if (Clock::now() - asked >= kReportInterval / 10) {
-        asked = Clock::now();
-        TH_TRY(connection.send(pg::status_update(0, 0, /*wants_reply=*/true)));
-      }
-      const auto message = receive_message(connection, kReportInterval / 10);
-      if (!message && !message.error().retryable())
-        return broken_off("PostgreSQL has been restarted, and cannot give its log again ({})", message.error().detail);
-      if (const std::optional<pg::Message>& next = TH_TRY(message); next && TH_TRY(history.take(*next))) return {};
-    }
-    return fail(Code::unavailable, "stopped", "the command was stopped");
+    return read_log_again(
+        connection, mirror, history.start(), [&](const pg::Message& message) { return history.take(message); },
+        [](std::string_view cause) {
+          return broken_off("PostgreSQL has been restarted, and cannot give its log again ({})", cause);
+        });
   }
 
   Result<> copy(const PgSession& session, bool is_asked_for) {
@@ -156,6 +162,34 @@ Result<> check_start(Follower& follower, PgConnection& connection, const PgTable
   const PgLook look = TH_TRY(TH_TRY(PgCatalog::open(connection, table, "")).look());
   TH_TRY(table.check_start(connection, look, follower.table().schema(), reading));
   return follower.check_may_copy();
+}
+
+Result<> complete_transactions(Follower& follower, std::uint64_t feed) {
+  if (TH_TRY(is_whole(follower))) return {};
+  if (follower.is_closed()) return fail(Code::conflict, kSourceClosed, "nodes have been declared lost");
+  const ReadOptions reading = TH_TRY(follower.choose_reading());
+  const std::uint32_t table = TH_TRY(PgNote::of(follower.state())).table;
+  return Postgres(follower, reading, table, feed, TH_TRY(Client::open(follower.options().client))).complete();
+}
+
+// If the last batch cannot be completed, each partition still has a state that the source had, unless that batch was
+// a part of a larger transaction.
+Result<> end_source(const Options& options, PgConnection& connection) {
+  Follower follower = TH_TRY(Follower::open(options, TH_TRY(find_source_to_end(options, connection))));
+  const std::uint64_t feed = TH_TRY(feed_id_of(follower));
+  if (!follower.is_closed()) TH_TRY(follower.fence_predecessors());
+  const Result<> completed = complete_transactions(follower, feed);
+  if (!completed && completed.error().retryable()) return completed;
+  if (!completed && follower.has_mirror() && !follower.state().sent.empty()) {
+    const std::string& detail = completed.error().detail;
+    const std::string cause = printable(detail.substr(0, detail.find(kMayHoldMore)));
+    return fail(Code::conflict, "half_stored",
+                "table {0} has a part of a transaction, and cannot get the rest ({1}). Mend that, or follow with "
+                "--copy-again first. To serve that part as it is, run: tallyhost source forget {0} {2}",
+                options.table, cause, load::shell_word(follower.name()));
+  }
+  TH_TRY(TH_TRY(PgSlots::claim(follower, connection, feed)).drop_others(""));
+  return follower.end();
 }
 
 Result<> start(const Options& options) {
