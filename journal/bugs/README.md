@@ -22,7 +22,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 - Two rest on the user's word: [a reused name](new-log-passes-for-a-grown-one.md), and [an old series from Spark](old-series-from-spark-is-stored-again.md).
 - Two ended because the promise changed: [a reject removes its row](moved-row-vanishes-on-a-later-reject.md), and [one file is corrected in two steps](half-corrected-file-is-counted.md).
-- Three leave a rest: a [`size_t`](library-cuts-numbers-to-a-long.md) still wraps, a proxy can make [an invalid path](proxy-decodes-the-path.md) valid, and a log under [`copytruncate`](copy-of-a-log-undoes-its-last-rows.md) can put an older value back.
+- Two leave a rest: a [`size_t`](library-cuts-numbers-to-a-long.md) still wraps, and a proxy can make [an invalid path](proxy-decodes-the-path.md) valid.
 - 50 tests had an expected failure. 38 now pass under their names, with the right result or a refusal. One became a test of its limit. 11 still fail as expected: four for limits, and seven for the refusals, the memory, the disk space and the forgotten archive below.
 
 | Limit | Test of what does hold |
@@ -43,7 +43,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 ## Fixed in part
 
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
-- [The copy of a truncated log undid that log's last rows](copy-of-a-log-undoes-its-last-rows.md)
 - [Once a node is dead, a call with many windows gets `422`](dead-node-puts-windows-over-memory.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
@@ -155,6 +154,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [A renamed table cannot be copied again after `--end`](copy-again-refused-after-end-and-rename.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
+- [The copy of a truncated log undid that log's last rows](copy-of-a-log-undoes-its-last-rows.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
 - [A truncated log loses its opening if its copy takes the name of another quiet log](copy-under-a-quiet-logs-name.md)
@@ -235,6 +235,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
 - [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
+- [`--end` served half of a transaction](end-keeps-half-a-transaction.md)
 - [`--end` left the slot once either table had been dropped](end-leaves-the-slot.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
 - [A named database that was ended and followed under another name kept its deleted rows](ended-named-source-keeps-deleted-rows.md)
@@ -877,6 +878,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The join trial refuses the first k rows of several tables for many k](trial-refuses-the-first-rows-of-several-tables.md)
 - [The join trial refuses the latest ten rows of two tables](trial-refuses-the-latest-rows-of-two-tables.md)
 - [The join trial refuses two passes that sum in a `double` if an argument has 18 digits](trial-refuses-two-passes-with-a-huge-sum.md)
+- [The truncation of one partition erased its rows in the mirror](truncated-partition-erases-history.md)
 - [A truncation and a new default stopped a follower of PostgreSQL](truncation-and-a-default-stop-a-follower.md)
 - [A followed truncation erased the rows of an ended topic](truncation-erases-an-ended-topics-rows.md)
 - [A followed truncation erased the rows of other clients](truncation-erases-other-writers-rows.md)
@@ -906,6 +908,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A tombstone that nobody had read counted as read, and its row stayed](unread-tombstone-counts-as-read.md)
 - [On short disks, sound replicas deleted their blocks after a passing `EIO`](unreadable-blocks-make-room.md)
 - [A broken copy whose removal failed keeps deleted rows through every purge](unremoved-copy-outlasts-a-purge.md)
+- [A migration that waited for a standby showed in some rows](unseen-migration-spells-later-rows.md)
 - [Answers that were read slowly took memory without bound](unsent-answers-pass-memory.md)
 - [The id of a call that never started got `410` in place of `404`](unstarted-call-counts-as-expired.md)
 - [Under an unstated identity, a repeated delete of Debezium erases a newer row](unstated-identity-drops-a-deletes-version.md)

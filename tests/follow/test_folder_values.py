@@ -9,13 +9,12 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from feeds import MOVING, NUMBERED, as_object, stored
+from feeds import MOVING, NUMBERED, Row, as_object, stored
 from folders import append, await_a_look, link, put, text_of
 from harness import Cluster, eventually
 from servers import catches_up, following
 from small_tables import create
 
-Row = tuple[int, int, int]
 OLD = [(1, 1, 10), (2, 1, 20)]
 NEW = [(1, 1, 11), (2, 1, 21), (3, 1, 31)]
 NOTE = {"name": "note", "type": "string", "nullable": True}

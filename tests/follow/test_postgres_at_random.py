@@ -185,13 +185,14 @@ def test_the_table_equals_its_source_or_the_follower_stops(
     definition = f"{TABLE} partition by range (id); {LONG}; {FIRST} {SECOND}" if is_partitioned else f"{TABLE}; {LONG}"
     pair = Pair(start_cluster(partitions=4), server, SCHEMA, definition)
     harmless = {"upkeep": UPKEEP, "migration": MIGRATIONS + OF_PARTITIONS * is_partitioned}
-    ran: set[str] = set()  # In this round.
+    ran: set[str] = set()  # In this round, but for the pruning of an empty partition.
 
     def run(statements: list[str], count: int) -> None:
         for statement in draw.choices(statements, k=count):
             print(drawn := statement.replace("@", str(draw.randrange(9))).replace("#", str(next(numbers))))
+            if drawn != PRUNING or server.run(f"select 1 from {pair.name}_1 limit 1"):
+                ran.add(drawn)
             pair.run(drawn)
-            ran.add(drawn)
 
     def happen(event: str) -> None:
         if event == "restore":
