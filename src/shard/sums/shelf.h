@@ -7,7 +7,7 @@
 
 namespace th::sums {
 
-// The stored sums of one node's replicas. Safe from any thread. All but size_bytes() and tables() may block.
+// The stored sums of one node's replicas. Safe from any thread. Those that return a Result may block, as may open().
 class Shelf {
  public:
   using Name = std::pair<PartitionId, TableId>;
@@ -25,13 +25,15 @@ class Shelf {
   Result<std::vector<Name>> stored_tables() const;
   // Of the files of those that are open.
   std::uint64_t size_bytes() const;
+  // When sums were last made in a partition that the node leads.
+  Instant made_at() const { return counters_.made_at; }
 
  private:
   std::shared_ptr<TableSums> find_or_add(Name name);
   bool lags(std::uint64_t earlier, std::uint64_t later) const;
 
   Env& env_;
-  const Counters counters_;
+  Counters counters_;
   mutable std::mutex mutex_;
   std::map<Name, std::shared_ptr<TableSums>> tables_;
 };

@@ -18,6 +18,11 @@ constexpr int kMostParkings = 3;
 constexpr int kMostTries = 16;
 // About half of Scheduler::kLongTask.
 constexpr std::uint64_t kDearRows = 2'000'000;
+// A scan of more rows, which takes about a millisecond, takes turns with the making of their sums.
+constexpr std::uint64_t kMostUnmadeRows = 500'000;
+constexpr Duration kMakingGoesOnFor = 1s;
+constexpr Duration kWaitForTheMaking = 200ms;
+constexpr int kRestForEachScan = 4;
 
 std::optional<Served> reason_against(const OrderRun::Setup& setup) {
   if (!can_reuse(*setup.program, setup.job)) return Served::shape;
@@ -136,6 +141,10 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   Reading reading(env_, setup, subject, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
   count(/*lacked=*/cost.unmade_rows > env_.limits.block_rows / 16);
+  if (cost.unmade_rows > 0 && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
+      env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor) {
+    return Again::after_the_making;
+  }
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows) && !cost.is_asked_to_scan)
@@ -164,9 +173,35 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
     pending->setup.dear = true;
     return submit(std::move(pending));
   }
+  if (std::get<Again>(verdict) == Again::after_the_making) return scan_or_wait(std::move(pending));
   TH_PROBE("sums.order_parked");
   parkings_.Increment();
   const Duration pause = kFirstParking * (1 << pending->parkings++);
+  submit_after(pause, std::move(pending));
+}
+
+// A few orders scan, and are on time. If all did, the sums would get no core and all would be late for minutes.
+void SumRunner::scan_or_wait(std::unique_ptr<Pending> pending) {
+  const Instant now = env_.loop.now();
+  if (pending->is_rehearsal) return conclude(std::move(pending), Served::first_call);
+  if (2 * unmade_scans_ >= env_.executor.width(Pool::scan) || now < scans_rest_until_) {
+    TH_PROBE("sums.order_waited");
+    ++waiting_;
+    const Duration pause = std::clamp<Duration>(pending->setup.deadline - now, 0us, kWaitForTheMaking);
+    env_.loop.start_timer(pause, [this] { --waiting_; });
+    return submit_after(pause, std::move(pending));
+  }
+  ++unmade_scans_;
+  pending->may_scan = true;
+  pending->done = [this, done = std::move(pending->done)](OrderRun::Outcome outcome) mutable {
+    --unmade_scans_;
+    if (waiting_ > 0) scans_rest_until_ = env_.loop.now() + kRestForEachScan * outcome.worked / env_.executor.width(Pool::scan);
+    done(std::move(outcome));
+  };
+  submit(std::move(pending));
+}
+
+void SumRunner::submit_after(Duration pause, std::unique_ptr<Pending> pending) {
   env_.loop.start_timer(pause, [this, pending = std::move(pending)]() mutable { submit(std::move(pending)); });
 }
 

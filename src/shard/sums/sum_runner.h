@@ -33,15 +33,18 @@ class SumRunner {
     bool is_rehearsal = false;
     bool is_counted = is_rehearsal;
     int parkings = 0;
+    bool may_scan = false;  // The blocks whose sums are being made.
     Duration worked{};
   };
-  enum class Again : std::uint8_t { as_dear, after_the_disk };
+  enum class Again : std::uint8_t { as_dear, after_the_disk, after_the_making };
   using Verdict = std::variant<OrderRun::Outcome, Served, Again>;
 
   void submit(std::unique_ptr<Pending> pending);
   Verdict attempt(Pending& pending);
   Result<Verdict> attempt(Pending& pending, rows::Misses& misses);
   void conclude(std::unique_ptr<Pending> pending, Verdict verdict);
+  void scan_or_wait(std::unique_ptr<Pending> pending);
+  void submit_after(Duration pause, std::unique_ptr<Pending> pending);
 
   Env& env_;
   Scheduler& scheduler_;
@@ -49,6 +52,9 @@ class SumRunner {
   Shelf shelf_;
   Demand* demand_ = nullptr;
   GetMenu menu_;
+  unsigned unmade_scans_ = 0;  // Orders that may_scan.
+  unsigned waiting_ = 0;       // For the making.
+  Instant scans_rest_until_;
   prometheus::Counter& orders_;
   prometheus::Counter& scans_;
   prometheus::Counter& parkings_;

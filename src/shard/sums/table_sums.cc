@@ -32,7 +32,7 @@ Counters::Counters(Env& env)
     : blocks_made(env.metrics.counter("sums_blocks_made_total", "Passes over a block that made stored sums")),
       making_s(env.metrics.counter("sums_making_seconds_total", "Time spent making stored sums")) {}
 
-TableSums::TableSums(Env& env, const Counters& counters, std::string folder, Lags lags)
+TableSums::TableSums(Env& env, Counters& counters, std::string folder, Lags lags)
     : env_(env), counters_(counters), folder_(std::move(folder)), lags_(std::move(lags)) {}
 
 std::shared_ptr<const Index> TableSums::index() const {
@@ -143,6 +143,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
     std::vector<Recipe> lacked = Agenda::lacking(*index(), *next, recipes);
     lacked.resize(std::min(lacked.size(), kMostFamiliesAtOnce));
     TH_TRY(make(*next, lacked, *version.layout));
+    if (wish.is_led) counters_.made_at = env_.loop.now();
     if (next->block != nullptr && !wish.is_led) next->block->pass_by();
     return progress;
   }

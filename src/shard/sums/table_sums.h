@@ -17,6 +17,7 @@ struct Counters {
 
   prometheus::Counter& blocks_made;
   prometheus::Counter& making_s;
+  std::atomic<Instant> made_at;  // When the latest series of a led partition were.
 };
 
 // The stored sums of one table of one replica. Orders read them while one thread at a time brings them up to date.
@@ -37,7 +38,7 @@ class TableSums {
   // Whether some partition of the node has completed the first of these families, and not the second.
   using Lags = std::function<bool(std::uint64_t earlier, std::uint64_t later)>;
 
-  TableSums(Env& env, const Counters& counters, std::string folder, Lags lags);
+  TableSums(Env& env, Counters& counters, std::string folder, Lags lags);
 
   // Takes one step of some milliseconds towards the wish: one block, one stretch or the crown, or the index and the
   // removal of files. It blocks, and may run guests. After an error it may be called again later.
@@ -61,7 +62,7 @@ class TableSums {
   void publish(Index index);
 
   Env& env_;
-  const Counters& counters_;
+  Counters& counters_;
   const std::string folder_;
   const Lags lags_;
   Changes changes_;
