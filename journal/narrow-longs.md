@@ -43,7 +43,19 @@ Right programs wrap a `size_t` too, and the handler sees only 32 bits of each op
 The latest size that went below zero, by a difference or by conversion from a negative number, is kept with its line in a global of the module. `row` can write no memory, but globals are put back after each turn.
 The risk service grew by 30 KB for that, and its seven `row` functions kept their numbers of instructions. A negative that is stored, and added to on another line, still ends the call.
 
-Still unseen are those two look-alikes, bits that a shift pushes out, a difference that is kept in a `size_t` and widened later, and the cast of an enum of 64 bits.
+## Shifts and `npos`
+
+| Case | Option | Outcome |
+|---|---|---|
+| A left shift | `-fsanitize=unsigned-shift-base` | Not tried. By reading, it sees neither a signed `long` in C++20 nor a constant such as `64UL << 30`, and the library's `bitset` pushes bits out on purpose |
+| | **`build` refuses it** | Chosen. A shifted 1 passes, as the check of the exponent covers it. So does the `operator()` of a hash, since `h1 ^ (h2 << 1)` is in every textbook |
+| `npos` or a difference that widens | A check at run time | The exact rule, but clang calls no handler where an unsigned number widens, and in the module a `size_t` looks like a `uint32_t` |
+| | Refuse every widening of a `size_t` that is not a `size()` | Refuses `total += i * amount` in a plain loop |
+| | Follow the value through variables | Refuses `at` after `if (at != npos)`, and `total / n` after `n = size() - 1`, which are right |
+| | **`build` refuses it within one expression** | Chosen |
+
+What stays is arithmetic that C++ defines for a `size_t` of 32 bits: the two look-alikes above, sums and products of constants, and a wrapped value that is kept in a variable and widened later.
+Only guests of 64 bits would end that, so the manual states it as a limit.
 
 ## Wrong guesses
 

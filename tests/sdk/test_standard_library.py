@@ -54,10 +54,18 @@ REFUSED = {
     "c_cast_to_size": ("const uint64_t n = all.n.narrow(); return json((size_t)n);", "this cast can cut"),
     "functional_cast": ("return json(std::ptrdiff_t(all.n.value()));", "this cast can cut"),
     "cast_in_a_template": ("return json([](auto n) { return long(n); }(all.n.narrow()));", "this cast can cut"),
+    "cast_of_an_enum": ("enum class Id : int64_t {}; return json(size_t(Id{all.n.narrow()}));", "this cast can cut"),
     "scanned": ('long n = 0; std::sscanf("5000000000", "%ld", &n); return json(n);', "scanf cuts"),
     "scanned_wide": ('long n = 0; std::swscanf(L"5000000000", L"%ld", &n); return json(n);', "scanf cuts"),
     "size_difference": ("const int64_t n = fees.size() - 3; return json(n);", "about 4 billion"),
     "size_and_step": ("int step = -3; return json(int64_t(fees.size() + step));", "about 4 billion"),
+    "no_match": ("""const int64_t at = std::string("ab").find('c'); return json(at < 0);""", "npos would"),
+    "no_last_match": ("""return json(std::string_view("ab").find_last_of("c") == -1LL);""", "npos would"),
+    "npos": ("const int64_t none = std::string::npos; return json(none);", "npos would"),
+    "size_shift": ("return json(fees.size() << 31);", "this shift can"),
+    "long_shift": ("long n = fees.size(); n <<= 31; return json(n);", "this shift can"),
+    "sign_shift": ("return json(1L << (fees.size() + 29));", "this shift can"),
+    "constant_shift": ("constexpr size_t bytes = 64UL << 30; return json(bytes);", "this shift can"),
 }
 NARROWED = {
     "bounded_default": "return json(Max<int>().value().value_or(Int<0>(5'000'000'000)));",
@@ -123,6 +131,13 @@ KEPT = {
         "uint64_t before = all.n.narrow() + 5; int change = fees.size() - before; return json(change);",
         -3,
     ),
+    "power_of_two": ("return json((size_t{1} << fees.size()) + (1UL << 31) + (1L << 20));", 4 + 2**31 + 2**20),
+    "shifted_hash": ("return json(std::unordered_set<Fees, FeesHash>{{1, 2}, {2, 1}, {1, 2}}.size());", 2),
+    "tested_match": (
+        """const size_t at = std::string("ab").find('b'); int64_t n = at == std::string::npos ? 0 : at;
+        return json(n + std::string("a/b").rfind('/') * 1U + (std::string("ab").rfind('/') + 1));""",
+        2,
+    ),
     "count_down": ("double sum = 0; for (size_t i = fees.size(); i-- > 0;) sum += fees[i]; return json(sum);", 0.75),
     "low_bits": (
         "uint64_t h = -1 - all.n.narrow(); uint8_t low = h; return json(size_t(uint32_t(h)) - low);",
@@ -162,6 +177,10 @@ PRELUDE = """#include <bitset>
 #include <unordered_set>
 struct Fee { double value; };
 template <> struct std::hash<Fee> { size_t operator()(Fee fee) const { return static_cast<size_t>(fee.value); } };
+using Fees = std::pair<int, int>;
+struct FeesHash {
+  size_t operator()(Fees both) const { return std::hash<int>()(both.first) ^ (std::hash<int>()(both.second) << 1); }
+};
 """
 
 
