@@ -14,4 +14,5 @@ Those types are numbers, `bool`, times and `Slug`. A `Slug` has the unreserved c
 It derives from `std::string`, so filters, keys and answers take it as they are. The SDK has no arguments that are enums, so there is no rule for them.
 Lists of numbers would be safe too, as `%2C` separates them either way. They went with the other lists, so that the rule has no exception.
 
-What stays: a path that a node would refuse can become a valid one on its way. No type can see that, and the header does.
+A path that a node would refuse can still become a valid one on its way. No rule in the node can end that, not even a ban on `{name}`: `/a/x%2F..%2F..%2Fb` arrives as the bytes of `/b`.
+Only the client or the proxy knows the original. So the manual's two set-ups for nginx keep it: one does not decode, and the one that strips a prefix sends the header for every client. Behind another proxy it is a limit.

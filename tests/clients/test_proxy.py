@@ -49,9 +49,11 @@ def payments(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Clus
 
 
 @contextlib.contextmanager
-def nginx(cluster: Cluster, folder: Path, proxy_pass: str = "http://tallyhost;") -> Iterator[str]:
+def nginx(cluster: Cluster, folder: Path, proxy_pass: str = "http://tallyhost;", prefix: bool = False) -> Iterator[str]:
     """Gives a URL. A cache is turned on as well, as it may be for a whole site."""
-    site = re.findall(r"```nginx\n(.*?)```", (ROOT / "docs/proxies.md").read_text(), re.DOTALL)[0]
+    site, with_prefix = re.findall(r"```nginx\n(.*?)```", (ROOT / "docs/proxies.md").read_text(), re.DOTALL)
+    if prefix:
+        site = site[: site.index("server {")] + with_prefix
     for node in cluster.ids:
         site = site.replace(f"node{node}:8080", cluster.url(node).removeprefix("http://"))
     scratch = "".join(f"{kind}_temp_path {kind};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
@@ -65,7 +67,8 @@ def nginx(cluster: Cluster, folder: Path, proxy_pass: str = "http://tallyhost;")
         with subprocess.Popen(["/usr/sbin/nginx", "-e", "stderr", "-p", folder, "-c", "nginx.conf"]) as process:
             try:
                 url = f"http://127.0.0.1:{ports.first}"
-                eventually(lambda: send(url, "GET", "/healthz").status == 200, "nginx to answer")
+                probe = "/tallyhost/healthz" if prefix else "/healthz"
+                eventually(lambda: send(url, "GET", probe).status == 200, "nginx to answer")
                 yield url
             finally:
                 process.kill()
@@ -137,6 +140,18 @@ def test_a_proxy_that_decodes_the_path_changes_no_answer(payments: Cluster, tmp_
                 assert (direct.status == 400) == (BY_PATH[payee] == "bad_argument")
                 if direct.status != 400:
                     assert direct.ok() == ask(payments, url, "GET", f"/services/paid/to/{segment}").ok() == PAID[payee]
+
+
+def test_the_manuals_set_up_for_a_prefix_makes_no_invalid_path_valid(payments: Cluster, tmp_path: Path) -> None:
+    with nginx(payments, tmp_path, prefix=True) as url:
+        for payee in ("Acme", "a.b_c-d~", "..."):
+            for segment in (payee, "".join(f"%{byte:02X}" for byte in payee.encode())):
+                assert ask(payments, url, "GET", f"/tallyhost/services/paid/to/{segment}").ok() == PAID[payee]
+        assert ask(payments, url, "GET", "/tallyhost/services/paid/to?payees=%2F9jQ,").ok() == PAID["/9jQ"]
+        for segment in ("%2F9jQ", "/9jQ", "Acme%2F..%2F9jQ", "Acme/../9jQ", ".%2F9jQ"):
+            path = f"/services/paid/to/{segment}"
+            assert ask(payments, payments.url(1), "GET", path).status in (400, 404)
+            assert ask(payments, url, "GET", f"/tallyhost{path}").json()["reason"] == "path_changed"
 
 
 @pytest.mark.parametrize("member", ["std::string", "std::optional<std::string>", "std::vector<Slug>", "Keys<>"])
