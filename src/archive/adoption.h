@@ -4,35 +4,32 @@
 
 namespace th::archive {
 
-// In the data folder. `folder adopt --original-is-gone` leaves it there, empty.
+// In the data folder. `folder adopt --original-is-gone` leaves the first there, and a node the second when it starts
+// without a catalog.
 inline constexpr const char* kAdoptionMark = "adopted";
+inline constexpr const char* kNewcomerMark = "cluster/newcomer";
 
 // Keeps a copy of a cluster from writing its original's archive. Loop thread only.
 //
 // A folder that was adopted without a release has the same bytes whether its node has moved or has been cloned. But a
-// node that has moved finds the other disks of its cluster, and a clone finds only clones and new disks. So such a node
-// is in doubt until it meets a disk that its folder knew and that is not in doubt, or the operator starts the archive.
-// The new disks that it meets take the doubt over, as one of them may come to lead the catalog.
+// node that has moved finds the other disks of its cluster, and a clone finds only clones and new disks. So adopted
+// folders and new disks are in doubt until they meet a node that is not, or the operator starts the archive. A lost
+// message can only make a doubt last longer.
 class Adoption {
  public:
-  // Blocks while it reads the mark. The catalog must still be the one that came with the folder.
+  // Blocks while it reads or stores the marks. The catalog must still be the one that came with the folder.
   explicit Adoption(Context context);
 
-  bool is_in_doubt() const { return !known_disks_.empty(); }
+  // Before level 3 a new disk cannot ask, and goes unchecked.
+  bool is_in_doubt() const { return is_adopted_ || (is_new_ && context_.env.level >= 3); }
   void end_doubt();
-  // Before a node keeps the archive, as no message may have told it of a doubt yet. Says whether most of the catalog's
-  // voters have answered.
-  void consult(Fn<void(bool)> done);
 
  private:
   void ask_peers();
-  void hear_of(const std::vector<Member>& known_disks);
-  void set_doubt(std::vector<Member> known_disks);
-  void store_mark();
 
   Context context_;
-  std::vector<Member> known_disks_;  // To the adopted folder. The mark holds them. None without a doubt.
-  bool is_storing_ = false;
+  bool is_adopted_ = false;
+  bool is_new_ = false;
   Timer timer_;
 };
 

@@ -185,22 +185,12 @@ void Archiver::tick() {
   if (writer_) watch_writer();
   if (!place_.empty() && adoption_.is_in_doubt()) {
     give_up({Code::conflict, "adopted", kPaused});
-  } else if (!place_.empty() && consulted_term_ != term_) {
-    consult_peers();
   } else if (!place_.empty()) {
     if (!writer_ && now >= retry_at_) begin_writer();
     if (now >= check_at_) check_successors();
   }
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });
-}
-
-void Archiver::consult_peers() {
-  if (std::exchange(is_consulting_, true)) return;
-  adoption_.consult([this, term = term_](bool answered) {
-    is_consulting_ = false;
-    if (answered) consulted_term_ = term;
-  });
 }
 
 void Archiver::begin_writer() {

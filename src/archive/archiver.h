@@ -26,7 +26,6 @@ class Archiver {
 
  private:
   void tick();
-  void consult_peers();
   void begin_writer();
   void watch_writer();
   void check_successors();
@@ -44,8 +43,6 @@ class Archiver {
 
   std::string place_;  // Empty unless this node keeps the archive.
   Term term_;
-  Term consulted_term_;  // The last in which Adoption::consult() has succeeded.
-  bool is_consulting_ = false;
   std::unique_ptr<Writer> writer_;
   Instant retry_at_;
   Instant check_at_;
