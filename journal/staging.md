@@ -46,7 +46,19 @@ Each partition's list of dropped ids still grows by 4 bytes a swap.
 
 The first version dropped every stage at a costly `declare-lost`. On paper that destroys data: the catalog may have gone back to before a swap, the partitions have dropped the old table, and the "stage" is the only copy, with all writes since.
 A node's later copy of the catalog would then bring back the name of a table that had just been erased. So a rescue only forgets stages, and the partitions keep them as they keep any forgotten table.
-Recalling the swap from the partitions was rejected. "The old table is gone and the stage is there" also holds for a half-filled stage that was begun after such a rescue.
+
+If no later copy exists, the partitions still have the only rows under an id that the catalog does not know. At first the table then gave `500`, and the next new table or purge [erased them](bugs/rescue-forgets-a-swap.md).
+
+| Option | Verdict |
+|---|---|
+| Say so, and let the operator load again | Writes over HTTP since the swap have no other source |
+| Infer the swap: the old table is gone and a stage is there | That also holds for a half-filled stage that was begun after such a rescue |
+| Read the note that the stage's fence leaves among the keys of writes | It ages out, and a rescue may use an older copy |
+| **The swap's drop names the successor, and the partition marks that with the table's first id** | Chosen. Only a committed swap leaves the mark, before any write to the new rows is acknowledged, and it holds over any number of forgotten swaps |
+
+Each partition's leader compares its marks with the catalog in every sweep, also if no disk is declared lost. The catalog's group makes the swap again only if it still lists the dropped id, so an old copy or replica does no harm.
+A purge waits for the recall. Until it, calls get `500`, since a node cannot tell this from a forgotten drop.
+If most of the catalog's disks are put back from copies with no declaration, which the guarantees rule out, it may still list the successor as a stage, and drop it before the recall. The name of a mirror is not recalled: like a forgotten `SetMirror`, it is set by the follower's next copy.
 
 The mark of losses was first a hash of the present declarations. Those shrink when a declared disk joins again, so a closed table would have opened by itself. It is now a chain that only grows.
 

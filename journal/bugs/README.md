@@ -22,8 +22,8 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 - Two rest on the user's word: [a reused name](new-log-passes-for-a-grown-one.md), and [an old series from Spark](old-series-from-spark-is-stored-again.md).
 - Two ended because the promise changed: [a reject removes its row](moved-row-vanishes-on-a-later-reject.md), and [one file is corrected in two steps](half-corrected-file-is-counted.md).
-- Two leave a rest: a [`size_t`](library-cuts-numbers-to-a-long.md) still wraps, and a proxy can make [an invalid path](proxy-decodes-the-path.md) valid.
-- 50 tests had an expected failure. 38 now pass under their names, with the right result or a refusal. One became a test of its limit. 11 still fail as expected: four for limits, and seven for the refusals, the memory, the disk space and the forgotten archive below.
+- Two leave a limit: a [`size_t`](library-cuts-numbers-to-a-long.md) is what C++ defines for 32 bits, and a node cannot see what [a path](proxy-decodes-the-path.md) was before a proxy.
+- 50 tests had an expected failure. 38 now pass under their names, with the right result or a refusal. One became a test of its limit. 11 still fail as expected: five for limits, and six for the refusals, the memory and the disk space below.
 
 | Limit | Test of what does hold |
 |---|---|
@@ -31,6 +31,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 | A `key` function may join by another column | `test_a_join_by_another_column_is_right_or_refused[a_card_a_shop]` |
 | A reboot beside a gone node waits for the operator | `test_a_group_serves_after_a_reboot_while_one_node_is_gone` |
 | A write with a key needs that key's partition | `test_a_write_whose_keys_partition_is_down_stores_nothing_and_may_be_repeated` |
+| A rescue may forget the start of an archive | `test_a_rescue_says_that_it_has_left_no_archive` |
 | A virtual column stops PostgreSQL's updates | `test_a_virtual_column_in_the_identity_is_refused_unpublished` |
 
 ## Open
@@ -47,7 +48,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [Large rankings over many windows, beside other large calls, take a node past its `memory`](mixed-load-passes-memory.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
-- [A rescue forgot the archive in silence](rescue-forgets-the-archive-in-silence.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 
 ## Limits
@@ -56,6 +56,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A write with a key is refused while an unrelated partition is down](keyed-write-needs-another-partition.md)
 - [A call or an export misses or doubles a row that moves between partitions](moving-row-is-missed-or-doubled.md)
 - [If one node is gone and another reboots, their groups serve nothing until `declare-lost`](reboot-waits-for-a-dead-node.md)
+- [A rescue forgot the archive in silence](rescue-forgets-the-archive-in-silence.md)
 - [A follower's publication stops the updates of a table with a virtual column](virtual-column-stops-the-sources-updates.md)
 
 ## Fixed
@@ -590,6 +591,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`table purge` gave up on a backup after 90 s](purge-gives-up-before-a-backup.md)
 - [A purge left deleted values in `cluster/habits`](purge-leaves-habits.md)
 - [A purge leaves erased rows in unfinished uploads to S3](purge-leaves-unfinished-uploads.md)
+- [A purge left the rows of a stage that the catalog had forgotten](purge-misses-a-forgotten-stage.md)
 - [A purge succeeded while a new disk took the deleted rows in, and hung when a node froze](purge-misses-a-rebuild-or-hangs.md)
 - [Beside one full disk, a purge never ended while writes went on](purge-never-ends-beside-a-full-disk.md)
 - [A purge raised a day's alert that the archive had lost some times](purge-raises-a-false-loss.md)
@@ -669,6 +671,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The rescue of the catalog drops a later copy if the survivor had missed over 256 changes](rescue-drops-a-copy-far-ahead.md)
 - [A rescue just after a restore ended the hold on expiry](rescue-ends-the-hold-on-expiry.md)
 - [The rescue of the catalog forgets a `declare-lost` that its survivor missed](rescue-forgets-a-lost-node.md)
+- [A rescue to before a swap lost the new rows](rescue-forgets-a-swap.md)
 - [The rescue from a copy from when the cluster had two nodes is refused, and then times out](rescue-from-a-copy-of-two-nodes.md)
 - [After a rescue, `load` called lost rows already there](rescue-leaves-a-false-position.md)
 - [A follower whose record a rescue had lost kept deleted rows](rescue-loses-a-feeds-record.md)

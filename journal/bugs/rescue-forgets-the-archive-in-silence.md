@@ -1,6 +1,6 @@
 # A rescue forgot the archive in silence
 
-**Status:** Fixed in part: the silence. The forgetting is open, as part of what a rescue loses.
+**Status:** A limit. The silence is fixed. The forgetting is part of what a rescue loses, and `docs/operations.md` says so.
 
 **Found by:** reading the code.
 

@@ -8,6 +8,7 @@
 #include "cluster/routing/ask_all.h"
 #include "cluster/routing/proposer.h"
 #include "ingest/read/table_reader.h"
+#include "partition/partition.h"
 #include "shard/tree/recipe.h"
 
 namespace th {
@@ -38,6 +39,33 @@ struct AskCopyStamp {
   using Reply = CopyStamp;
 };
 
+struct HeldTables {
+  std::vector<TableId> unlisted;    // By the catalog of the node that answers.
+  std::vector<TableId> successors;  // Swapped in, which that catalog has yet to learn. See RecallSwap.
+};
+
+// To a partition's leader, from level 3 on.
+struct AskHeldTables {
+  static constexpr MessageKind kKind{818, Lane::calls};
+  using Reply = HeldTables;
+  GroupId group;
+};
+
+HeldTables held_tables(const Catalog& catalog, const PartitionVersion& stored) {
+  HeldTables held;
+  for (const auto& [id, version] : stored.table_versions()) {
+    if (catalog.find_table(id).second == nullptr) held.unlisted.push_back(id);
+  }
+  for (const auto& [name, table] : catalog.tables) {
+    if (const TableId next = stored.successor_of(table.id, table.first_generation())) held.successors.push_back(next);
+  }
+  return held;
+}
+
+std::unexpected<Error> leaderless(GroupId group) {
+  return fail(Code::unavailable, "no_leader", "no leader answered for group {}", group);
+}
+
 // A node on a new disk would take its replicas from peers that have not been purged yet.
 Result<> check_has_replicas(const ApiParts& parts) {
   const Catalog& catalog = *parts.cluster.catalog();
@@ -62,14 +90,56 @@ class Purge : public std::enable_shared_from_this<Purge> {
     catalog_ = parts_.cluster.catalog();
     if (const Result<> possible = check(report); !possible) return done_(std::unexpected(possible.error()));
     for (const GroupReport& group : report.groups) leaders_.push_back(group.hint.leader);
-    // A forgotten stage may have the erased rows. Every node answers, so none has a later catalog that lists it.
-    // A partition's fence fails until it has dropped them.
-    if (catalog_->level < kStagingLevel || catalog_->lost.empty() || catalog_->disowns_forgotten_tables)
-      return void_stage();
-    change(DisownForgotten{}, [](Purge& purge) { purge.void_stage(); });
+    catalog_->level < kStagingLevel ? void_stage() : find_forgotten_tables();
   }
 
  private:
+  // A table or stage that the catalog has forgotten may have the erased rows.
+  void find_forgotten_tables() {
+    unanswered_ = catalog_->partitions;
+    for (PartitionId id; id.value < catalog_->partitions; id = id.next()) {
+      const GroupId group = group_of(id);
+      parts_.bus.ask(leaders_[group.value], AskHeldTables{group}, kAskTimeout,
+                     [self = shared_from_this(), group](const Result<HeldTables>& held) { self->take(group, held); });
+    }
+  }
+
+  void take(GroupId group, const Result<HeldTables>& held) {
+    if (held) {
+      unlisted_.insert(held->unlisted.begin(), held->unlisted.end());
+      successors_.insert(held->successors.begin(), held->successors.end());
+    } else {
+      failed_group_ = group;
+    }
+    if (--unanswered_ > 0) return;
+    if (failed_group_) return done_(leaderless(*failed_group_));
+    await_swaps();
+  }
+
+  // A swap that is yet to be recalled must drop the old rows everywhere, and its new ones must not be taken for a
+  // stage.
+  void await_swaps(unsigned polls_left = kAskTimeout / kDropPoll) {
+    const Catalog& now = *parts_.cluster.catalog();
+    const auto is_known = [&](TableId id) {
+      const auto [name, table] = now.find_table(id);
+      return table != nullptr ? now.find_table(*name) == table : contains(now.drawn_tables, id);
+    };
+    if (std::ranges::all_of(successors_, is_known)) return disown_forgotten_tables();
+    if (polls_left == 0)
+      return done_(fail(Code::unavailable, "table_pending", "the catalog has yet to hear of a swap"));
+    parts_.env.loop.start_timer(kDropPoll,
+                                [self = shared_from_this(), polls_left] { self->await_swaps(polls_left - 1); });
+  }
+
+  // Every node answers, so none has a later catalog that lists them.
+  void disown_forgotten_tables() {
+    if (!successors_.empty()) catalog_ = parts_.cluster.catalog();
+    DisownForgotten disown;
+    std::ranges::set_difference(unlisted_, successors_, std::back_inserter(disown.tables));
+    if (disown.tables.empty()) return void_stage();
+    change(std::move(disown), [](Purge& purge) { purge.void_stage(); });
+  }
+
   void change(CatalogChange change, void (*then)(Purge&)) {
     parts_.cluster.change(std::move(change), [self = shared_from_this(), then](Result<Unheard> changed) {
       if (!changed) return self->done_(std::move(changed));
@@ -100,7 +170,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
 
   void fence() {
     through_.resize(leaders_.size());
-    unfenced_ = leaders_.size();
+    unanswered_ = leaders_.size();
     for (GroupId group; group.value < leaders_.size(); group = group.next()) {
       parts_.bus.ask(leaders_[group.value], FenceGroup{group}, kAskTimeout,
                      [self = shared_from_this(), group](const Result<Fenced>& fenced) { self->take(group, fenced); });
@@ -110,10 +180,6 @@ class Purge : public std::enable_shared_from_this<Purge> {
   // A group that moves could bring deleted rows to a node that is already done.
   static std::unexpected<Error> moving() {
     return fail(Code::unavailable, "moving", "replicas are moving, and a purge needs them to stay where they are");
-  }
-
-  static std::unexpected<Error> leaderless(GroupId group) {
-    return fail(Code::unavailable, "no_leader", "no leader answered for group {}", group);
   }
 
   Result<> check(const ClusterReport& report) const {
@@ -135,7 +201,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
     } else {
       failed_group_ = group;
     }
-    if (--unfenced_ > 0) return;
+    if (--unanswered_ > 0) return;
     if (failed_group_) return done_(leaderless(*failed_group_));
     // A removed node may be gone for good, so it gets little time. It has nothing but its log to cut.
     std::vector<NodeId> removed = cluster::ids_of(catalog_->nodes);
@@ -216,7 +282,9 @@ class Purge : public std::enable_shared_from_this<Purge> {
   std::shared_ptr<const Catalog> catalog_;
   std::vector<NodeId> leaders_;  // By GroupId, like the next.
   std::vector<LogIndex> through_;
-  std::size_t unfenced_ = 0;
+  std::set<TableId> unlisted_;
+  std::set<TableId> successors_;
+  std::size_t unanswered_ = 0;
   unsigned passes_ = 0;
   std::optional<GroupId> failed_group_;
   Unheard unheard_;
@@ -247,6 +315,14 @@ void serve_purges(ApiParts& parts) {
   const auto stamp = [&parts, run = parts.env.loop.random()] { return CopyStamp{run, parts.replicas.restores()}; };
   parts.bus.serve<AskCopyStamp>(
       [stamp](NodeId /*from*/, AskCopyStamp /*request*/, Done<CopyStamp> done) { done(stamp()); });
+  parts.bus.serve<AskHeldTables>([&parts](NodeId /*from*/, AskHeldTables ask, Done<HeldTables> done) {
+    auto answer = [&parts, ask, done = std::move(done)](const std::vector<Fenced>& fences) mutable {
+      const auto machine = kind_of(ask.group) == GroupKind::partition ? parts.replicas.machine(ask.group) : nullptr;
+      if (!fences[0].passed || !machine) return done(leaderless(ask.group));
+      done(held_tables(*parts.cluster.catalog(), *std::static_pointer_cast<Partition>(machine)->version()));
+    };
+    parts.replicas.fence({ask.group}, kAskTimeout, std::move(answer));
+  });
   parts.bus.serve<PurgeFiles>([&parts, stamp](NodeId /*from*/, PurgeFiles request, Done<CopyStamp> done) {
     if (Result<> whole = check_has_replicas(parts); !whole) return done(std::unexpected(std::move(whole).error()));
     // Slices go last, since a replica that had yet to apply a delete could write them again.

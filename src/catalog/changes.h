@@ -142,8 +142,10 @@ struct ReopenTable {
   TableId table;
   std::uint64_t losses = 0;  // Refused unless Catalog::losses() is still this.
 };
-// For a purge: the tables and stages that a rescue has forgotten are dropped from the partitions.
-struct DisownForgotten {};
+// For a purge: the partitions drop those of these tables and stages that the catalog does not list.
+struct DisownForgotten {
+  std::vector<TableId> tables;
+};
 
 using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
                                    RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost, BeginRestore,

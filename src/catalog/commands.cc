@@ -289,6 +289,16 @@ Result<> run(Catalog& catalog, const RecallTable& recall) {
   return {};
 }
 
+Result<> run(Catalog& catalog, const RecallSwap& recall) {
+  const auto named = std::ranges::find(catalog.tables, recall.replaced, [](const auto& one) { return one.second.id; });
+  if (named == catalog.tables.end() || is_swapping(catalog, named->first)) return {};
+  const auto& [id, version, schema] = recall.successor;
+  TH_TRY(validate(schema));
+  swap_again(catalog, named->first, id, version, schema);
+  ++catalog.version;
+  return {};
+}
+
 Result<> run(Catalog& catalog, const NotePurge& note) {
   if (note.ended <= *catalog.last_purge) return {};
   catalog.last_purge.set(catalog.level, note.ended);

@@ -123,8 +123,16 @@ struct EndTokens {
   bool operator==(const EndTokens&) const = default;
 };
 
-using CatalogCommand = std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog,
-                                    DemoteStage, NoteUnheard, RepeatDrop, SkipIds, RecallTable, NotePurge, EndTokens>;
+// A partition has dropped this table for a successor, in a swap that the catalog has forgotten. The successor has the
+// only copy of the rows, so the catalog makes the swap again. From level 3 on.
+struct RecallSwap {
+  TableId replaced;
+  RecallTable successor;
+};
+
+using CatalogCommand =
+    std::variant<FoundCatalog, RequestChange, JoinNode, Govern, FinishTableJob, ReplaceCatalog, DemoteStage,
+                 NoteUnheard, RepeatDrop, SkipIds, RecallTable, NotePurge, EndTokens, RecallSwap>;
 
 inline bool doubts_time(const CatalogCommand& command) {
   const auto* govern = std::get_if<Govern>(&command);

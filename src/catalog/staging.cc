@@ -1,6 +1,7 @@
 #include "catalog/staging.h"
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
 
@@ -169,10 +170,33 @@ Result<> run(Catalog& catalog, const ReopenTable& reopen) {
   return {};
 }
 
-Result<> run(Catalog& catalog, const DisownForgotten& /*disown*/) {
+Result<> run(Catalog& catalog, const DisownForgotten& disown) {
   TH_TRY(check_staging_level(catalog.level));
-  catalog.disowns_forgotten_tables = !catalog.lost.empty();
+  if (catalog.restoring) return {};  // It lists its tables last.
+  for (const TableId table : disown.tables) {
+    const auto is_its_job = [&](const auto& each) { return each.second.table.id == table; };
+    if (catalog.find_table(table).second == nullptr && std::ranges::none_of(catalog.table_jobs, is_its_job))
+      queue_drop_again(catalog, table);
+  }
   return {};
+}
+
+void swap_again(Catalog& catalog, const std::string& name, TableId successor, std::uint64_t version, Schema schema) {
+  TableInfo& live = catalog.tables.at(name);
+  catalog.table_jobs.erase(name);  // It alters the generation that has gone.
+  catalog.table_jobs[job_of_swap(name)] = drop_of(live);
+  live.first_id.set(catalog.level, live.first_generation());
+  live.id = successor;
+  live.version = version;
+  live.schema = std::move(schema);
+  live.keeps_sources = true;
+  live.marks_plain_rows.set(catalog.level, true);
+  // A catalog that went back by itself may still list the successor as a stage.
+  if (const StagedTable* stage = catalog.stage_of(name); stage != nullptr && stage->table.id == successor)
+    put_stage(catalog, name, std::nullopt);
+  catalog.table_jobs[job_of(successor)] = {live};
+  if (!contains(catalog.drawn_tables, successor)) catalog.drawn_tables.push_back(successor);
+  drop_outdated_stages(catalog);
 }
 
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over) {

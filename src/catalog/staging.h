@@ -50,6 +50,9 @@ Result<> run(Catalog& catalog, const SetMirror& set);
 Result<> run(Catalog& catalog, const ReopenTable& reopen);
 Result<> run(Catalog& catalog, const DisownForgotten& disown);
 
+// For RecallSwap. The table keeps its mirror, and stays as closed to its sources as it is.
+void swap_again(Catalog& catalog, const std::string& name, TableId successor, std::uint64_t version, Schema schema);
+
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over);
 // Those whose table has been altered or dropped.
 void drop_outdated_stages(Catalog& catalog);

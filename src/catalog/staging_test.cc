@@ -198,6 +198,30 @@ TEST_F(Staging, AForgottenStageIsKeptForALaterCopyUntilTheNextBegins) {
   EXPECT_TRUE(catalog_.has_dropped(stage));
 }
 
+TEST_F(Staging, ASwapIsRecalledOnlyWhileTheReplacedTableIsListed) {
+  const TableId stage = begin();
+  const RecallSwap recall{first_, {stage, 3, schema_of(60)}};
+  ASSERT_TRUE(apply_command(catalog_, recall));
+  EXPECT_TRUE(is_swapping(catalog_, "t") && !catalog_.has_dropped(stage));
+  EXPECT_FALSE(catalog_.table_jobs.at(job_of(stage)).drop);
+  finish_jobs();
+  EXPECT_EQ(std::tuple(table().id, table().version, table().first_generation()), std::tuple(stage, 3, first_));
+  EXPECT_TRUE(catalog_.has_dropped(first_) && catalog_.staged->empty());
+  replace();
+  const Bytes before = encode(catalog_.tables);
+  ASSERT_TRUE(apply_command(catalog_, recall));
+  EXPECT_EQ(encode(catalog_.tables), before);
+}
+
+TEST_F(Staging, APurgeDisownsOnlyWhatIsNotListed) {
+  const TableId stage = begin();
+  const TableId forgotten(7);
+  ask(DefineTable{"u", schema_of()});
+  EXPECT_EQ(ask(DisownForgotten{{first_, stage, catalog_.table_jobs.at("u").table.id, forgotten}}), "");
+  EXPECT_EQ(catalog_.table_jobs.size(), 2);
+  EXPECT_TRUE(catalog_.table_jobs.at(job_of(forgotten)).drop);
+}
+
 TEST_F(Staging, YearsOfReplacementsDoNotGrowTheCatalog) {
   ask(DefineTable{"u", schema_of()});
   finish_jobs();

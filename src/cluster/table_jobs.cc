@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "catalog/commands.h"
+#include "catalog/staging.h"
 #include "partition/commands.h"
 
 namespace th::cluster {
@@ -10,6 +11,16 @@ namespace {
 constexpr std::size_t kMostRunning = 8;
 constexpr Duration kAttemptTimeout = 5s;
 constexpr Duration kRetryGap = 200ms;
+
+DropTable drop_of(const Catalog& catalog, const std::string& job_name, TableId table) {
+  DropTable drop{table};
+  for (const auto& [name, live] : catalog.tables) {
+    if (job_name != job_of_swap(name) || live.first_id.is_left_out()) continue;
+    drop.successor.set(kStagingLevel, live.id);
+    drop.first_generation = live.first_id;
+  }
+  return drop;
+}
 
 }  // namespace
 
@@ -31,8 +42,8 @@ void TableJobs::start_pending() {
 // A stage is in every partition before its fence.
 void TableJobs::start(const std::string& name, const TableJob& job) {
   const TableInfo& table = job.table;
-  const Bytes command =
-      encode(job.drop ? PartitionCommand(DropTable{table.id}) : PutTable{table.id, table.version, table.schema});
+  const Bytes command = encode(job.drop ? PartitionCommand(drop_of(*context_.catalog, name, table.id))
+                                        : PutTable{table.id, table.version, table.schema});
   deliver(name, command, partitions(), [=, this] {
     if (job.fence.is_left_out()) return finish(name, job);
     RaiseTableFloor raise{job.fence->table, job.fence->catalog_version};

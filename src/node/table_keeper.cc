@@ -19,6 +19,10 @@ TableKeeper::TableKeeper(Env& env, Replicas& replicas, Cluster& cluster)
 void TableKeeper::sweep() {
   for (const GroupId group : replicas_.groups()) compare(group);
   std::vector<Proposal> repairs;
+  for (const auto& [table, swap] : std::exchange(swaps_, {})) {
+    repairs.push_back({kCatalogGroup, encode(CatalogCommand(swap))});
+    strays_.erase(swap.successor.table);
+  }
   for (const TableId table : std::exchange(strays_, {}))
     repairs.push_back({kCatalogGroup, encode(CatalogCommand(RepeatDrop{table}))});
   for (const auto& [table, recall] : std::exchange(recalls_, {}))
@@ -29,12 +33,25 @@ void TableKeeper::sweep() {
   timer_.start(interval, [this] { sweep(); });
 }
 
+bool TableKeeper::note_swaps(const PartitionVersion& stored) {
+  bool found = false;
+  for (const auto& [name, table] : cluster_.catalog()->tables) {
+    const TableId successor = stored.successor_of(table.id, table.first_generation());
+    if (!successor) continue;
+    const Schema& schema = stored.find(successor)->layout->shape->schema;
+    swaps_[table.id] = {table.id, {successor, stored.table_versions().at(successor), schema}};
+    found = true;
+  }
+  return found;
+}
+
 void TableKeeper::compare(GroupId group) {
   const Catalog& catalog = *cluster_.catalog();
-  if (catalog.lost.empty() || kind_of(group) != GroupKind::partition || !replicas_.leads(group)) return;
+  if (kind_of(group) != GroupKind::partition || !replicas_.leads(group)) return;
   const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
   if (!partition) return;
   const auto stored = partition->version();
+  if (note_swaps(*stored) || catalog.lost.empty()) return;
   std::map<TableId, std::uint64_t> versions = stored->table_versions();
   for (const auto& [name, table] : catalog.tables) {
     const auto known = versions.extract(table.id);

@@ -199,6 +199,9 @@ struct AskDefinition {
 
 struct DropTable {
   TableId table;
+  // If a swap has replaced the table. The partition keeps these, for a catalog that forgets the swap. See RecallSwap.
+  Since<3, TableId> successor;
+  Since<3, TableId> first_generation;
 };
 
 // From here on the table takes no write from a node whose catalog is older than this. That version closes the table, so

@@ -308,9 +308,11 @@ Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogI
   return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));
 }
 
-void drop_table(Contents& contents, TableId table) {
-  contents.dropped.insert(table);
-  const auto entry = contents.tables.extract(table);
+void drop_table(Contents& contents, const DropTable& drop) {
+  if (const auto successor = contents.tables.find(*drop.successor); successor != contents.tables.end())
+    successor->second.first_generation = drop.first_generation;
+  contents.dropped.insert(drop.table);
+  const auto entry = contents.tables.extract(drop.table);
   if (!entry) return;
   entry.mapped().rows.retire();
   if (entry.mapped().old_claims) entry.mapped().old_claims->table().retire();
@@ -404,7 +406,7 @@ Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
           [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },
           [&](const RestoreStep& step) -> Applied { return apply_restore_step(*this, step, index); },
           [&](const DropTable& drop) -> Applied {
-            drop_table(*this, drop.table);
+            drop_table(*this, drop);
             return encode(Outcome());
           },
           [&](const AgeWrites& step) -> Applied {

@@ -88,12 +88,14 @@ class Saver {
 
   Result<Manifest> save_state(const FrozenContents& frozen) {
     Manifest manifest{.dropped = frozen.dropped, .write_clock_us = frozen.write_clock_us, .restored = frozen.restored};
-    for (const auto& [id, version, layout, floor, old_claims, sources, has_plain_rows, emptied] : frozen.tables) {
+    for (const auto& [id, version, layout, floor, old_claims, sources, has_plain_rows, emptied, first] :
+         frozen.tables) {
       manifest.tables.push_back({id, version, layout->shape->schema, TH_TRY(save_blocks(*layout)), floor});
       if (old_claims) manifest.tables.back().old_claims = TH_TRY(save_blocks(*old_claims));
       if (sources) manifest.tables.back().sources = TH_TRY(save_blocks(*sources));
       manifest.tables.back().has_plain_rows = has_plain_rows;
       manifest.tables.back().emptied = emptied;
+      manifest.tables.back().first_generation = first;
     }
     manifest.keyed_writes = TH_TRY(save_blocks(*frozen.keyed_writes));
     manifest.unkeyed_writes = TH_TRY(save_blocks(*frozen.unkeyed_writes));
@@ -206,7 +208,7 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
     tables.push_back({id, table.version, table.rows.version().layout, table.floor,
                       table.old_claims ? table.old_claims->table().version().layout : nullptr,
                       table.sources ? table.sources->table().version().layout : nullptr, table.has_plain_rows,
-                      table.emptied});
+                      table.emptied, table.first_generation});
   }
   keyed_writes = contents.writes.keyed().version().layout;
   unkeyed_writes = contents.writes.unkeyed().version().layout;
@@ -240,6 +242,7 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
     Contents::UserTable user{record.version, std::move(table), record.floor};
     user.has_plain_rows = record.has_plain_rows;
     user.emptied = record.emptied;
+    user.first_generation = record.first_generation;
     if (!record.old_claims.empty()) {
       user.old_claims = std::make_unique<OldClaims>(
           TH_TRY(load_table(home, OldClaims::shape(*shapes), std::move(record.old_claims), present)));

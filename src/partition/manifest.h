@@ -25,6 +25,7 @@ struct TableRecord {
   std::vector<BlockRecord> sources;  // See SourceTable.
   Since<2, bool> has_plain_rows;
   Since<2, Emptied> emptied;
+  Since<3, TableId> first_generation;
 };
 
 struct Manifest {
@@ -49,6 +50,7 @@ struct FrozenContents {
     std::shared_ptr<const rows::Layout> sources;     // May be null.
     Since<2, bool> has_plain_rows;
     Since<2, Emptied> emptied;
+    Since<3, TableId> first_generation;
   };
 
   // Seals the memory tables.

@@ -94,6 +94,11 @@ Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, 
 
 Partition::~Partition() { upkeep_->count_unsaved(counted_bytes_, 0); }
 
+TableId PartitionVersion::successor_of(TableId table, TableId first_generation) const {
+  const auto found = std::ranges::find(swapped_in_, first_generation, &std::pair<TableId, TableId>::second);
+  return found != swapped_in_.end() && dropped_->contains(table) ? found->first : TableId();
+}
+
 std::shared_ptr<const PartitionVersion> Partition::version() const {
   const std::lock_guard lock(version_mutex_);
   return version_;
@@ -104,6 +109,7 @@ void Partition::publish() {
   next->index_ = applied_;
   for (const auto& [id, table] : contents_->tables) {
     next->table_versions_.emplace_back(id, table.version);
+    if (*table.first_generation) next->swapped_in_.emplace_back(id, *table.first_generation);
     if (table.emptied->copying_feed != 0) next->half_copied_.push_back(id);
     if (auto feeds = table.sources ? table.sources->feeds() : nullptr; feeds && !feeds->empty())
       next->feeds_[id] = std::move(feeds);

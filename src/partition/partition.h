@@ -48,6 +48,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   Result<> check_whole(TableId table) const;
   // The version of each table's schema.
   std::map<TableId, std::uint64_t> table_versions() const { return {table_versions_.begin(), table_versions_.end()}; }
+  // If it has dropped `table`: the generation that swaps have put in its place. Otherwise none.
+  TableId successor_of(TableId table, TableId first_generation) const;
   // By name, the feeds whose records it keeps for the table. It may be null.
   using Feeds = std::shared_ptr<const FeedStates>;
   Feeds feeds_of(TableId table) const { return feeds_.contains(table) ? feeds_.at(table) : nullptr; }
@@ -67,6 +69,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   std::shared_ptr<const std::set<TableId>> dropped_;
   std::map<TableId, Feeds> feeds_;
   std::vector<TableId> half_copied_;
+  std::vector<std::pair<TableId, TableId>> swapped_in_;  // Each with its first generation.
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.
