@@ -34,7 +34,7 @@ struct Neighbour {
 
   static void misbehave(const Args& args, std::string_view here) {
     if (args.where != here) return;
-    volatile char* const held = new char[static_cast<std::size_t>(args.hold_mib) << 20];
+    volatile char* const held = new char[static_cast<std::size_t>(args.hold_mib) * 1024 * 1024];
     for (std::int64_t at = 0; at < std::int64_t{args.hold_mib} << 20; at += 4096) held[at] = 1;
     while (args.loop == true) turns = turns + 1;
   }
