@@ -8,8 +8,12 @@
 #include "shard/run/protocol.h"
 
 namespace th {
+namespace query {
+class Round;
+}
 
-// What a call keeps from start to end: one artifact, one route and one version of the catalog. Immutable.
+// What a call keeps from start to end: one artifact, one route and one version of the catalog. Only a query
+// changes its version and program, between its plans.
 struct CallScope {
   std::shared_ptr<const Catalog> catalog;
   const ServiceVersion* version = nullptr;  // In `catalog`, unless the call is a query.
@@ -31,6 +35,7 @@ struct BoundPlan {
   bool is_ranking = false;                             // Only its best keys need to reach the coordinator.
   Bytes forecast;                                      // As in the job.
   std::optional<std::array<std::uint64_t, 4>> topics;  // Of its forecasts, if a worker has found them for the loop.
+  std::shared_ptr<const query::Round> round;           // If it is a stage of a query, which has its own program.
 };
 
 // The manifest's route for a request. Of several that match, it is the first, unless a later one matches only a part of

@@ -76,8 +76,8 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   const Forwarding forwarding = arrival.call.forwarding;
   const auto execution = std::make_shared<Execution>(
       parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, floor},
-      [this, key, forwarding, deadline = arrival.deadline, id,
-       respond = std::move(arrival.respond)](CallOutcome outcome) mutable {
+      [this, key, forwarding, deadline = arrival.deadline, id, respond = std::move(arrival.respond)](
+          CallOutcome outcome, Execution::Kept kept) mutable {
         executing_.erase(id);
         count_calls(-1);
         if (key) release_key(key->key, outcome);
@@ -85,7 +85,7 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
         const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
         ToCoordinator::Reply reply = std::move(outcome);
         if (superseded) reply = parts_.replicas.hint(id.group);
-        if (!key) end_unkeyed(forwarding, deadline, reply);
+        if (!key) end_unkeyed(forwarding, deadline, reply, kept);
         respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});
@@ -112,10 +112,11 @@ void Coordinator::join(Unkeyed& first, Respond respond) {
   look_up(first.stored->group, std::move(find), std::move(respond));
 }
 
-void Coordinator::end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply) {
+void Coordinator::end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply,
+                              Execution::Kept kept) {
   for (Respond& repeat : std::exchange(unkeyed_.at(forwarding).repeats, {})) repeat(reply);
   const auto* const outcome = std::get_if<CallOutcome>(&reply);
-  if (outcome == nullptr || !outcome->result) return void(unkeyed_.erase(forwarding));
+  if (outcome == nullptr || !outcome->result || kept != Execution::Kept::whole) return void(unkeyed_.erase(forwarding));
   unkeyed_.at(forwarding).stored = outcome->id;
   env_.loop.start_timer(std::max(deadline - env_.loop.now(), 0us), [this, forwarding] { unkeyed_.erase(forwarding); });
 }

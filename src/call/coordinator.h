@@ -64,7 +64,8 @@ class Coordinator {
   void execute(Arrival arrival, Term term, Execution::Floor floor);
   void join(Running& running, Arrival arrival);
   void join(Unkeyed& first, Respond respond);
-  void end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply);
+  void end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply,
+                   Execution::Kept kept);
   void release_key(const Digest& key, const CallOutcome& outcome);
   void replay(const CallId& running, Arrival arrival, Error if_none);
   void read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond);

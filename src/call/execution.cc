@@ -8,13 +8,20 @@
 #include "deploy/guest_level.h"
 #include "partial/focus.h"
 #include "partial/tallies.h"
-#include "query/query.h"
+#include "query/round.h"
 
 namespace th {
 namespace {
 
 constexpr std::size_t kPublicationBytes = 192;  // Beside the body: three hashes, the id and the content type.
 constexpr Duration kSwapPollGap = 5ms;
+constexpr std::uint64_t kStagesForAPlan = 4;  // A query has one for each table of each SELECT.
+
+abi::Response in_the_place_of_rows() {
+  return {410, "application/problem+json",
+          R"({"code":"expired","reason":"rows_not_stored","retryable":false,)"
+          R"("detail":"the rows of a query are stored only under an Idempotency-Key"})"};
+}
 
 std::unexpected<Error> not_stored(const Error& cause) {
   return fail(Code::unavailable, cause.reason, "the result could not be stored: {}", cause.detail);
@@ -35,7 +42,7 @@ Error with_advice_after_a_rescue(Error missing, const Catalog& catalog, const st
 
 }  // namespace
 
-Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done)
+Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome, Kept)> done)
     : parts_(parts), env_(parts.env), setup_(std::move(setup)), done_(std::move(done)), lap_start_(env_.loop.now()) {
   outcome_.id = setup_.id;
   setup_.call.request.request.accepted_us = env_.loop.wall_us();
@@ -96,6 +103,7 @@ void Execution::begin(std::string route, std::uint32_t number, const abi::Budget
   scope_.is_query = call.service == query::kService;
   scope_.wants_receipt = call.wants_receipt;
   scope_.priority = setup_.call.priority;
+  if (scope_.is_query) query_scope_ = scope_;
   run_handler();
 }
 
@@ -110,7 +118,7 @@ void Execution::run_handler() {
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key, &handled.looked_at);
     if (handled.stored && !*handled.stored) {
-      handled.next = bind(scope_.is_query ? prepare_query() : ask_handler(allowed));
+      handled.next = scope_.is_query ? start_query(allowed) : bind(scope_, ask_handler(allowed));
     }
     return handled;
   };
@@ -128,13 +136,29 @@ Result<abi::Decision> Execution::ask_handler(const Allowance& allowed) const {
   return scope_.program->handle(scope_.route, setup_.call.request.request, allowed);
 }
 
-// While the handler runs, the loop thread does not look at the scope's version or program.
-Result<abi::Decision> Execution::prepare_query() {
-  query::Prepared prepared = TH_TRY(query::prepare(setup_.call.request.request, *scope_.catalog));
-  query_version_ = std::move(prepared.version);
-  scope_.version = &query_version_;
-  scope_.program = std::move(prepared.program);
-  return std::move(prepared.plan);
+Result<Execution::Next> Execution::start_query(const Allowance& allowed) const {
+  const query::Question question = TH_TRY(query::question_of(setup_.call.request.request));
+  return bind_step(TH_TRY(query::Round::start(question, scope_.catalog, allowed)), allowed);
+}
+
+Result<Execution::Next> Execution::bind_step(query::Step step, const Allowance& allowed) const {
+  if (const auto* const answer = std::get_if<query::Answer>(&step)) {
+    abi::Response response{200, "application/json", TH_TRY(query::to_json(*answer, allowed))};
+    return answer->lists_rows && !setup_.call.key ? Next(Unkept{std::move(response)}) : Next(std::move(response));
+  }
+  auto& round = std::get<std::shared_ptr<const query::Round>>(step);
+  CallScope scope = query_scope_;
+  scope.version = &round->version();
+  scope.program = round->program();
+  Next next = TH_TRY(bind(scope, round->plan()));
+  std::get<BoundPlan>(next).round = std::move(round);
+  return next;
+}
+
+Result<Execution::Next> Execution::run_reducer(std::uint32_t stage, const query::Round* round,
+                                               const abi::Reduction& input, const Allowance& allowed) const {
+  if (round == nullptr) return bind(scope_, scope_.program->reduce(stage, input, allowed));
+  return bind_step(TH_TRY(round->resume(input.partial, allowed)), allowed);
 }
 
 // A leader that is new or deposed may still have a result that was erased or has expired.
@@ -182,22 +206,30 @@ Allowance Execution::allowance() const {
   return {scope_.budget, std::max(setup_.deadline - env_.loop.now(), Duration{})};
 }
 
-Result<Execution::Next> Execution::bind(Result<abi::Decision> decided) const {
+Result<Execution::Next> Execution::bind(const CallScope& scope, Result<abi::Decision> decided) const {
   abi::Decision decision = TH_TRY(std::move(decided));
   if (auto* response = std::get_if<abi::Response>(&decision)) return std::move(*response);
   const bool is_ranked = !std::get<abi::Plan>(decision).ranks.empty();
-  BoundPlan plan = TH_TRY(bind_plan(scope_, std::get<abi::Plan>(std::move(decision)), env_.limits));
-  if (is_ranked) find_topics(scope_, plan);
+  BoundPlan plan = TH_TRY(bind_plan(scope, std::get<abi::Plan>(std::move(decision)), env_.limits));
+  if (is_ranked) find_topics(scope, plan);
   return plan;
 }
 
 void Execution::follow(Result<Next> next) {
   if (!next) return refuse(std::move(next).error());
   if (auto* response = std::get_if<abi::Response>(&*next)) return answer(std::move(*response));
-  if (++plans_ > env_.limits.plans_per_call) {
-    return refuse({Code::budget, "plans", fmt::format("a call may run {} plans", env_.limits.plans_per_call)});
+  if (auto* rows = std::get_if<Unkept>(&*next)) {
+    if (Result<> room = body_lease_.adopt(rows->response.body.size()); !room) return refuse(std::move(room).error());
+    unkept_ = std::move(rows->response);
+    return answer(in_the_place_of_rows());
   }
+  const std::uint64_t most_plans = env_.limits.plans_per_call * (scope_.is_query ? kStagesForAPlan : 1);
+  if (++plans_ > most_plans) return refuse({Code::budget, "plans", fmt::format("a call may run {} plans", most_plans)});
   plan_ = std::get<BoundPlan>(*std::move(next));
+  if (plan_.round) {
+    scope_.version = &plan_.round->version();
+    scope_.program = plan_.round->program();
+  }
   scope_.budget = plan_budget(scope_, plan_.stage, env_.limits);
   set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
   replies_ = Scatter::Replies::usual;
@@ -321,15 +353,15 @@ void Execution::merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step>
     reduced_ = std::move(reduced);
     then(std::move(step));
   });
-  auto work = [this, stage = plan_.stage, input = abi::Reduction{plan_.state}, compute = std::move(compute),
-               merged = std::move(merged)]() mutable {
+  auto work = [this, stage = plan_.stage, round = plan_.round, input = abi::Reduction{plan_.state},
+               compute = std::move(compute), merged = std::move(merged)]() mutable {
     Loop& loop = env_.loop;
     Result<Combiner::Step> step = compute();
     std::optional<Handled> reduced;
     if (auto* const finished = step ? std::get_if<Combiner::Finished>(&*step) : nullptr) {
       const Instant start = loop.now();
       input.partial.swap(finished->partial);
-      reduced = Handled{.next = bind(scope_.program->reduce(stage, input, allowance().cut_to(Scheduler::kLongTask)))};
+      reduced = Handled{.next = run_reducer(stage, round.get(), input, allowance().cut_to(Scheduler::kLongTask))};
       input.partial.swap(finished->partial);
       reduced->took = loop.now() - start;
     }
@@ -348,9 +380,9 @@ void Execution::reduce(Bytes partial) {
   scatter_.reset();
   if (reduced && (reduced->next || !deserves_more(reduced->next.error()))) return follow(std::move(reduced->next));
   if (reduced) parts_.guests.note_stopped(scope_.flow, Scheduler::Place::front);
-  auto work = [this, stage = plan_.stage,
+  auto work = [this, stage = plan_.stage, round = plan_.round,
                input = abi::Reduction{std::move(plan_.state), std::move(partial)}](const Allowance& allowed) {
-    return Handled{.next = bind(scope_.program->reduce(stage, input, allowed))};
+    return Handled{.next = run_reducer(stage, round.get(), input, allowed)};
   };
   run_guest(Scheduler::Place::dear, std::move(work), [this](Handled again) {
     outcome_.timing.reduce_us += lap();
@@ -417,7 +449,9 @@ void Execution::store_piece(abi::Response response, Pieces stored) {
 
 void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
   const std::size_t body_bytes = response.body.size();
-  StoredResult result{setup_.id, setup_.call.request.principal, scope_.version->artifact, std::move(response)};
+  // A query without a table has run no function.
+  const Digest artifact = scope_.version != nullptr ? scope_.version->artifact : query::hash_of("");
+  StoredResult result{setup_.id, setup_.call.request.principal, artifact, std::move(response)};
   result.pieces = pieces;
   if (scope_.wants_receipt) {
     std::ranges::sort(receipt_, {}, [](const PartitionReceipt& one) { return std::pair(one.round, one.id); });
@@ -476,6 +510,7 @@ bool Execution::settle_from_store(PublishOutcome stored) {
 // A refusal that tells the caller not to retry must not hide a result that the unfenced look-up missed, nor come
 // from a service that was replaced.
 void Execution::refuse(Error error) {
+  if (plan_.round) error = plan_.round->with_advice(std::move(error));
   if (error.retryable()) return finish(std::unexpected(std::move(error)));
   doing_ = "checking for an earlier result";
   auto on_fenced = guarded([this, error = std::move(error)](std::vector<Fenced> fenced) {
@@ -504,6 +539,7 @@ void Execution::finish(Result<StoredResult> result) {
     outcome_.replayed = result->id != setup_.id;
     outcome_.id = result->id;
     result->receipt.reset();
+    if (unkept_) result->response = *std::move(unkept_);
   } else if (result.error().code == Code::internal) {
     parts_.broken_assertions.Increment();
     log::error("a call of {} {} was refused: {}", setup_.call.request.service, outcome_.route, result.error().detail);
@@ -511,7 +547,7 @@ void Execution::finish(Result<StoredResult> result) {
   outcome_.result = std::move(result);
   gather_.reset();
   scatter_.reset();
-  std::exchange(done_, nullptr)(std::move(outcome_));
+  std::exchange(done_, nullptr)(std::move(outcome_), unkept_ ? Kept::without_body : Kept::whole);
 }
 
 std::shared_ptr<const ResultStore> Execution::store() const {

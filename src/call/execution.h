@@ -8,6 +8,7 @@
 #include "call/gather.h"
 #include "call/protocol.h"
 #include "deploy/deployer.h"
+#include "query/step.h"
 #include "shard/run/scheduler.h"
 
 namespace th {
@@ -48,7 +49,10 @@ class Execution : public std::enable_shared_from_this<Execution> {
     Floor floor;
   };
 
-  Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome)> done);
+  // Whether the result can be read again. Rows of a table are stored only under a key, as no purge would reach them.
+  enum class Kept : std::uint8_t { whole, without_body };
+
+  Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome, Kept)> done);
 
   // `done` may be called from inside.
   void start();
@@ -57,7 +61,10 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
  private:
   // What a handler or reducer led to.
-  using Next = std::variant<abi::Response, BoundPlan>;
+  struct Unkept {
+    abi::Response response;
+  };
+  using Next = std::variant<abi::Response, Unkept, BoundPlan>;
   struct Handled {
     PublishOutcome stored;  // What a look-up before the handler found.
     LogIndex looked_at;     // It saw at least the entries up to this one.
@@ -69,11 +76,14 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void match(std::shared_ptr<const Program> program);
   void begin(std::string route, std::uint32_t number, const abi::Budget& asked);
   void run_handler();
-  Result<abi::Decision> prepare_query();
+  Result<Next> start_query(const Allowance& allowed) const;
+  Result<Next> bind_step(query::Step step, const Allowance& allowed) const;
+  Result<Next> run_reducer(std::uint32_t stage, const query::Round* round, const abi::Reduction& input,
+                           const Allowance& allowed) const;
   Result<abi::Decision> ask_handler(const Allowance& allowed) const;
   void replay();
   Allowance allowance() const;
-  Result<Next> bind(Result<abi::Decision> decided) const;
+  Result<Next> bind(const CallScope& scope, Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
   void await_swaps();
   void scatter(Scatter::Grouping grouping = Scatter::Grouping::stand_ins_apart);
@@ -112,9 +122,10 @@ class Execution : public std::enable_shared_from_this<Execution> {
   CallParts& parts_;
   Env& env_;
   Setup setup_;
-  Fn<void(CallOutcome)> done_;  // Null once the call has ended.
+  Fn<void(CallOutcome, Kept)> done_;  // Null once the call has ended.
   CallScope scope_;
-  ServiceVersion query_version_;
+  CallScope query_scope_;  // For workers: it has no version or program, which the loop changes between stages.
+  std::optional<abi::Response> unkept_;  // What the caller gets in the place of the published response.
   CallOutcome outcome_;
   std::optional<LogIndex> key_free_at_;
   const char* doing_ = "loading the service";

@@ -107,7 +107,9 @@ bool may_want_get(const HttpResponse& response) {
 
 Result<> send_call(const CallOptions& options, HttpRequest request) {
   request.headers.emplace_back("content-type", "application/json");
-  request.headers.emplace_back("idempotency-key", options.key.empty() ? make_secret() : options.key);
+  // Under a key, the rows that a query lists would be stored.
+  if (!options.key.empty() || !options.route.empty())
+    request.headers.emplace_back("idempotency-key", options.key.empty() ? make_secret() : options.key);
   if (options.explain) request.headers.emplace_back("tallyhost-receipt", "full");
   if (options.deadline_ms != 0)
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));
@@ -167,9 +169,10 @@ void add_call_command(CLI::App& app) {
   command.add_option("BODY", options->body, "The request's body");
   command.add_option("--method", options->method, "Default: POST if the route takes it, or else GET");
   CLI::App& asking = add_action(app, "query", "Ask a question in SQL, and print its answer", options, query);
-  asking.add_option("SQL", options->body, "One SELECT with aggregates over one table")->required();
+  asking.add_option("SQL", options->body, "One SELECT")->required();
   for (CLI::App* const each : {&command, &asking}) {
-    each->add_option("--key", options->key, "The Idempotency-Key (default: a new one)")->check(not_empty());
+    each->add_option("--key", options->key, "The Idempotency-Key (default: a new one for a call, and none for a query)")
+        ->check(not_empty());
     each->add_option("--deadline-ms", options->deadline_ms, "Of each attempt");
     each->add_flag("--explain", options->explain, "Also show where the time went, and the slowest partitions");
   }

@@ -3,6 +3,8 @@
 
 #include <absl/strings/str_split.h>
 
+#include <nlohmann/json.hpp>
+
 #include "base/check.h"
 #include "query/test_table.h"
 #include "rows/column/scan_spec.h"
@@ -10,13 +12,18 @@
 namespace th::query {
 namespace {
 
+void check_stage(const Round& round) {
+  const abi::Input& input = round.program()->manifest().stages[0].inputs[0];
+  TH_CHECK(bind_scan(TableId(1), test_catalog().tables.at("t").schema, input, round.plan().filters[0]).has_value());
+}
+
+Result<std::string> answer_to(const std::string& sql, Level level) {
+  return to_json(TH_TRY(answer(TH_TRY(start_sql(sql, level)), 2, kTestAllowance, check_stage)), kTestAllowance);
+}
+
 void ask(const std::string& sql) {
-  const Result<Prepared> prepared = prepare_sql(sql);
-  if (!prepared) return TH_CHECK(prepared.error().code != Code::internal);
-  const abi::Input& input = prepared->program->manifest().stages[0].inputs[0];
-  TH_CHECK(bind_scan(TableId(1), test_catalog().tables.at("t").schema, input, prepared->plan.filters[0]).has_value());
-  const Result<std::string> body = answer(*prepared->program, prepared->plan);
-  TH_CHECK(body ? nlohmann::json::accept(*body) : body.error().code == Code::budget);
+  const Result<std::string> body = answer_to(sql, sql.size() % 8 == 0 ? 2 : this_release().newest);
+  TH_CHECK(body ? nlohmann::json::accept(*body) : body.error().code != Code::internal);
 }
 
 // An expression in which each byte picks a form. @ stands for a further one.
@@ -33,7 +40,13 @@ std::string expression(std::string_view& picks, int depth) {
       "case @ when @ then @ end;coalesce(@,@);nullif(@,@);least(@,@);abs(@);round(@,@);floor(@);ceil(@);(@)::int8;"
       "(@)::numeric(9,36);(@)::float8;(@)::date;(@)::timestamp;date_trunc('week',@);date_trunc('year',@);"
       "time_bucket(@,@);extract(week from @);extract(second from @);sum(@);avg(@);min(@);max(@);count(distinct @);"
-      "sum(distinct @);sum(@) filter (where @);coalesce(sum(@),0)",
+      "sum(distinct @);sum(@) filter (where @);coalesce(sum(@),0);(select @);(select @ from t i where i.g = t.g);"
+      "(select max(i.f) from t i where i.a = @);(@ in (select @ from t i));((@,@) in (select i.b,i.g from t i where "
+      "@));"
+      "exists(select 1 from t i where i.b = t.b and @);(select i.b from t i where i.g < t.g order by @ limit 1);"
+      "rank() over (order by @);lag(@,1,@) over (partition by a order by @);count(distinct a);"
+      "sum(@) over (partition by @ order by g range 1 preceding);min(@) over (rows between 1 following and 2 "
+      "following)",
       ';'));
   const std::size_t pick = picks.empty() ? 0 : static_cast<unsigned char>(picks[0]);
   picks.remove_prefix(picks.empty() ? 0 : 1);
@@ -54,6 +67,18 @@ void fuzz(std::string_view bytes) {
   ask(fmt::format("select {} x, max({}) from t group by 1 order by 2 desc limit 2", first, second));
   ask(fmt::format("select count(*) from t where {}", first));
   ask(fmt::format("select b, count(*) x from t group by b, g having {} order by {} limit 2", second, first));
+  ask(fmt::format("select *, {} from t order by {} desc nulls first, b desc limit 3", first, second));
+  ask(fmt::format("select distinct x, max(y) from (select {} x, {} y from t) v group by 1", first, second));
+  ask(fmt::format("select {} x from t union select {} from t order by 1", first, second));
+  const std::string other = "(select a k, b l, f m, c r from t) o";
+  ask(fmt::format("select l, sum(m * {}), avg(c) from t join {} on k = {} group by 1", first, other, second));
+  ask(fmt::format("select l, {} from t left join {} on k = g and {} order by 2 limit 2", first, other, second));
+  ask(fmt::format("select count({}), sum(z.c) from {} left join t on m = {} left join t z on z.b = l", first, other,
+                  second));
+  if (const Result<Question> question = question_of({.body = text}))
+    std::ignore = parse(question->sql, question->parameters);
+  const std::vector<Parameter> given{Literal{true, text}, Parameter(), std::vector<Literal>(2, {false, "1"})};
+  std::ignore = parse("select " + text, given);
 }
 
 }  // namespace

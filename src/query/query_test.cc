@@ -1,4 +1,4 @@
-#include "query/query.h"
+#include "query/round.h"
 
 #include <gmock/gmock.h>
 
@@ -13,13 +13,20 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 using Integers = std::vector<std::int64_t>;
 
-Prepared prepared(const std::string& sql) { return prepare_sql(sql).value(); }
+std::shared_ptr<const Round> first_round(const std::string& sql, Level level = this_release().newest) {
+  return std::get<std::shared_ptr<const Round>>(start_sql(sql, level).value());
+}
+
+Result<std::string> rows_of(Result<Step> step) {
+  const std::string json = TH_TRY(to_json(TH_TRY(answer(TH_TRY(std::move(step)))), kTestAllowance));
+  return "{" + json.substr(json.find(R"("rows")"));
+}
 
 TEST(Query, AScanGetsTheConditionsThatItCanApply) {
-  const abi::Plan plan = prepared(
+  const abi::Plan plan = first_round(
                              "select count(*) from t where e::date = '1970-01-02' and f > 1.005 and a in (3, 1, 3) and "
                              "not b = 'x' and (g = 1 or d)")
-                             .plan;
+                             ->plan();
   using enum abi::Compare;
   EXPECT_EQ(plan.keys, abi::Values(Integers{1, 3}));
   EXPECT_THAT(plan.filters[0], ElementsAre(FieldsAre("b", ne, abi::Values(std::vector<std::string>{"x"})),
@@ -30,7 +37,7 @@ TEST(Query, AScanGetsTheConditionsThatItCanApply) {
 }
 
 TEST(Query, WindowsFiltersAndLimitsChangeNoFunction) {
-  const auto hash_of = [](const std::string& sql) { return prepared(sql).version.native; };
+  const auto hash_of = [](const std::string& sql) { return first_round(sql)->version().native; };
   const Digest top = hash_of("select g, sum(a) from t group by g order by 2 desc limit 5");
   EXPECT_TRUE(is_query(top));
   EXPECT_EQ(top,
@@ -40,7 +47,7 @@ TEST(Query, WindowsFiltersAndLimitsChangeNoFunction) {
 
 TEST(Query, HostsRankOnlyWhereTheirOrderIsTheStatements) {
   const auto plan_of = [](const std::string& rest) {
-    return prepared("select a, g from t group by a, g " + rest).plan;
+    return first_round("select a, g from t group by a, g " + rest)->plan();
   };
   EXPECT_THAT(plan_of("order by count(*) desc, g limit 5 offset 2").ranks, ElementsAre(abi::Rank{7}));
   EXPECT_EQ(plan_of("order by min(f) limit 5").orderings.at(0).keep, 5);
@@ -53,7 +60,7 @@ TEST(Query, HostsRankOnlyWhereTheirOrderIsTheStatements) {
 }
 
 TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
-  const auto answer_to = [](const std::string& sql) { return answer(*prepared(sql).program, prepared(sql).plan); };
+  const auto answer_to = [](const std::string& sql) { return rows_of(start_sql(sql)); };
   EXPECT_EQ(answer_to("select sum(a * 2) from t").error().reason, "overflow");
   EXPECT_EQ(answer_to("select sum(a * 2) filter (where abs(g) < 9) as s from t"), R"({"rows":[{"s":996}]})");
   EXPECT_EQ(answer_to("select count(*) as n from t where a * 2 > 0 and abs(g) < 9"), R"({"rows":[{"n":2}]})");
@@ -61,22 +68,22 @@ TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
 
 TEST(Query, QuotientsAreExactOnlyOnceNoOldHostIsLeftAndThenHaveOtherSlices) {
   const auto at = [](Level level) {
-    return prepare_sql("select min(round(f * 0.46 / 2, 2)) as m from t where f = 2.5 or g = 7", level).value();
+    return first_round("select min(round(f * 0.46 / 2, 2)) as m from t where f = 2.5 or g = 7", level);
   };
-  EXPECT_EQ(answer(*at(2).program, at(2).plan), R"({"rows":[{"m":0.57}]})");
-  EXPECT_EQ(answer(*at(3).program, at(3).plan), R"({"rows":[{"m":0.58}]})");
-  EXPECT_NE(at(2).version.native, at(3).version.native);
-  const RowPlan earlier = decode<RowPlan>(at(2).plan.args).value();
+  EXPECT_EQ(rows_of(at(2)), R"({"rows":[{"m":0.57}]})");
+  EXPECT_EQ(rows_of(at(3)), R"({"rows":[{"m":0.58}]})");
+  EXPECT_NE(at(2)->version().native, at(3)->version().native);
+  const RowPlan earlier = decode<RowPlan>(at(2)->plan().args).value();
   for (const Term& term : earlier.terms) EXPECT_LE(term.type.kind, Kind::unknown);
 }
 
 TEST(Query, RowsWithoutEndMeetACap) {
-  const Prepared query = prepared("select sum(g + 1) from t");
+  const Step query = first_round("select sum(g + 1) from t");
   const auto reason_under = [&](auto change) {
     Allowance allowance = kTestAllowance;
     allowance.budget.rows = allowance.budget.cpu_ms = INT64_MAX / 1000;
     change(allowance);
-    return answer(*query.program, query.plan, UINT64_MAX, allowance).error().reason;
+    return answer(query, UINT64_MAX, allowance).error().reason;
   };
   EXPECT_EQ(reason_under([](Allowance& allowance) { allowance.budget.rows = 100; }), "rows");
   EXPECT_EQ(reason_under([](Allowance& allowance) { allowance.budget.cpu_ms = 1; }), "cpu");
@@ -84,14 +91,12 @@ TEST(Query, RowsWithoutEndMeetACap) {
   EXPECT_EQ(reason_under([](Allowance& allowance) { allowance.budget.memory_bytes = 1; }), "memory");
 }
 
-TEST(Query, ADamagedPlanIsRefusedOrRunsSafely) {
+// Changes each byte of the function's arguments in turn, and counts the sound encodings that are refused.
+int refuse_or_run_damaged(const std::string& sql) {
   class Discard final : public EmitSink {
     Result<> add(const Emitted& /*emitted*/) override { return {}; }
   };
-  const Bytes whole = prepared(
-                          "select coalesce(b, 'x'), date_trunc('month', e), sum(c), count(distinct round(f, 1)) from t "
-                          "where b like 'a%' or a % g in (1, 2) or (a / g + 1)::int8 > f / 3 group by 1, 2")
-                          .plan.args;
+  const Bytes whole = first_round(sql)->plan().args;
   int refused = 0;
   for (std::size_t at = 0; at < whole.size(); ++at) {
     for (const char byte : {0, 1, 2, 3, 5, 9, 20, 127}) {
@@ -106,8 +111,93 @@ TEST(Query, ADamagedPlanIsRefusedOrRunsSafely) {
       std::ignore = run_rows(*plan, rows, sink, kTestAllowance);
     }
   }
-  EXPECT_GT(refused, 100);
   EXPECT_EQ(find_program(Digest(), whole), nullptr);
+  return refused;
+}
+
+TEST(Query, ADamagedPlanIsRefusedOrRunsSafely) {
+  for (const char* sql :
+       {"select coalesce(b, 'x'), date_trunc('month', e), sum(c), count(distinct round(f, 1)) from t "
+        "where b like 'a%' or a % g in (1, 2) or (a / g + 1)::int8 > f / 3 group by 1, 2",
+        "select b, count(distinct a), max(s), min(l) from (select *, sum(c) over w s, lag(b) over w l, ntile(2) over w "
+        "n "
+        "from t where d or g > 0 window w as (partition by a order by g range 2 preceding)) x where n = 1 group by b",
+        "select * from t where a % 3 = 1 or b like 'a%' order by c, b desc, e desc nulls first limit 2"})
+    EXPECT_GT(refuse_or_run_damaged(sql), 100) << sql;
+}
+
+TEST(Query, AWrappedSelectKeepsItsFunctionItsFiltersAndItsTop) {
+  const auto plain =
+      first_round("select g, sum(a) s from t where b = 'x' and g > 3 group by g order by s desc limit 5");
+  for (const char* sql :
+       {"select * from (select g, sum(a) s from t where b = 'x' group by g) v where g > 3 order by s desc limit 5",
+        "select * from (select g, sum(a) s from public.t where b = 'x' and g > 3 group by g order by 2 desc) v limit 5",
+        "with v as (select a n, * from t where b = 'x'), k as (select 3 low) "
+        "select g, sum(n) from v, k where g > low group by 1 order by 2 desc limit 5"})
+    EXPECT_EQ(encode(first_round(sql)->plan()), encode(plain->plan())) << sql;
+}
+
+TEST(Query, LabelsNeverEnterTheFunctionOfTheTableThatIsAddedUp) {
+  const auto hash_of = [](const std::string& label) {
+    return first_round(fmt::format("select {}, sum(p.f * m.g) from t p join t m on m.a = p.g group by 1", label))
+        ->version()
+        .native;
+  };
+  EXPECT_EQ(hash_of("m.b"), hash_of("m.d"));
+  const auto round = first_round("select m.b, sum(p.f * m.g) from t p join t m on m.a = p.g group by 1");
+  EXPECT_THAT(decode<RowPlan>(round->plan().args)->tallies.at(0).keys, testing::SizeIs(1));
+}
+
+TEST(Query, OldHostsGetOnlyFunctionsThatTheyKnow) {
+  const auto is_plain = [](const Round& round) {
+    EXPECT_TRUE(decode<RowPlan>(round.plan().args)->by_partition.is_left_out());
+  };
+  for (const char* sql : {"select b, count(distinct a) from t group by b", "select a, b from t order by b desc limit 2",
+                          "select max(n) from (select row_number() over (partition by a) n from t) x",
+                          "select g from t order by c, g limit 3"}) {
+    EXPECT_TRUE(answer(start_sql(sql, 2).value(), 1, kTestAllowance, is_plain).has_value()) << sql;
+    EXPECT_FALSE(decode<RowPlan>(first_round(sql)->plan().args)->by_partition.is_left_out()) << sql;
+  }
+}
+
+TEST(Query, AStatementIsDescribedWithoutRunning) {
+  const auto types_of = [](const std::string& sql) {
+    std::vector<std::string> types;
+    const auto headings = describe({.sql = sql, .readable = " t "}, std::make_shared<const Catalog>(test_catalog()));
+    for (const Heading& heading : headings.value()) types.push_back(heading.type_name());
+    return types;
+  };
+  EXPECT_THAT(types_of("select *, e::date from t"),
+              ElementsAre("int64", "string", "float64", "bool", "timestamp", "decimal(18,2)", "int32", "date"));
+  EXPECT_THAT(
+      types_of("select count(*), sum(a), max(g), avg(a), max(g) + 1, max(a) + 1, (select min(b) from t) from t"),
+      ElementsAre("int64", "decimal(38,0)", "int32", "float64", "int64", "decimal(38,0)", "string"));
+}
+
+TEST(Query, TablesInMemoryNeedNoRightAndNoHost) {
+  const auto table = [](std::vector<std::string> names, const std::string& values) {
+    return MemoryTable{std::move(names), std::get<Answer>(start_sql("values " + values).value()).rows};
+  };
+  const auto memory = std::make_shared<const MemoryTables>(
+      MemoryTables{{"pg_catalog.pg_class", table({"oid", "relname"}, "(1, 'a'), (2, 'b'), (3, 'c')")},
+                   {"pg_catalog.pg_attribute", table({"attrelid", "attnum"}, "(1, 1), (1, 2), (3, 1)")}});
+  const Question question{.sql =
+                              "select relname, (select count(*) from pg_attribute where attrelid = c.oid) n "
+                              "from pg_catalog.pg_class c where relname <> $1 order by 1",
+                          .parameters = {Literal{true, "c"}},
+                          .memory = memory};
+  const Result<Step> step = Round::start(question, std::make_shared<const Catalog>(), kTestAllowance);
+  EXPECT_TRUE(std::holds_alternative<Answer>(step.value()));
+  EXPECT_EQ(rows_of(step), R"({"rows":[{"relname":"a","n":2},{"relname":"b","n":0}]})");
+}
+
+TEST(Query, AJoinThatMultipliesRowsMeetsACap) {
+  const std::string ten = "with n as (values (0), (1), (2), (3), (4), (5), (6), (7), (8), (9)) ";
+  const auto reason_of = [&](const std::string& rest) {
+    return rows_of(start_sql(ten + "select * from n a, n b, n c, n d, n e, n f, n g, n h, n i " + rest)).error().reason;
+  };
+  EXPECT_EQ(reason_of(""), "memory");
+  EXPECT_EQ(reason_of("limit 1"), "memory");
 }
 
 }  // namespace

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
-
-#include "query/query.h"
+#include "query/round.h"
 #include "shard/run/adder.h"
 
 namespace th::query {
@@ -26,11 +24,11 @@ inline Catalog test_catalog(Level level = this_release().newest) {
   return catalog;
 }
 
-inline Result<Prepared> prepare_sql(const std::string& sql, Level level = this_release().newest) {
-  const nlohmann::json body{{"sql", sql}};
-  return prepare({.body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace),
-                  .caller = spell_readable({.admin = true})},
-                 test_catalog(level));
+inline constexpr Allowance kTestAllowance{{1'000'000, 10'000, 256_MiB, 1'000'000, 64_MiB, 16_MiB}, 1h};
+
+inline Result<Step> start_sql(const std::string& sql, Level level = this_release().newest) {
+  return Round::start({.sql = sql, .readable = spell_readable({.admin = true})},
+                      std::make_shared<const Catalog>(test_catalog(level)), kTestAllowance);
 }
 
 // One partition whose chunks each have the same five rows, with values at the ends of their types.
@@ -66,16 +64,19 @@ class TestRows final : public ColumnSource {
   bool is_open_ = false;
 };
 
-inline constexpr Allowance kTestAllowance{{1'000'000, 10'000, 256_MiB, 1'000'000, 64_MiB, 16_MiB}, 1h};
-
-// Without the filters that a scan would apply.
-inline Result<std::string> answer(const Program& program, const abi::Plan& plan, std::uint64_t chunks = 2,
-                                  const Allowance& allowance = kTestAllowance) {
-  const abi::Stage& stage = program.manifest().stages[0];
-  TestRows rows(stage.inputs[0], chunks);
-  Adder adder(stage, plan.ranks, allowance.budget);
-  TH_TRY(program.run_shaped(0, plan.args, rows, adder, allowance));
-  return std::get<abi::Response>(TH_TRY(program.reduce(0, {plan.state, adder.finish()}, allowance))).body;
+// Without the filters that a scan would apply. Each stage is shown to `see`.
+inline Result<Answer> answer(Step step, std::uint64_t chunks = 2, const Allowance& allowance = kTestAllowance,
+                             void (*see)(const Round&) = nullptr) {
+  while (const auto* const waiting = std::get_if<std::shared_ptr<const Round>>(&step)) {
+    const std::shared_ptr<const Round> round = *waiting;
+    if (see != nullptr) see(*round);
+    const abi::Stage& stage = round->program()->manifest().stages[0];
+    TestRows rows(stage.inputs[0], chunks);
+    Adder adder(stage, round->plan().ranks, allowance.budget);
+    TH_TRY(round->program()->run_shaped(0, round->plan().args, rows, adder, allowance));
+    step = TH_TRY(round->resume(adder.finish(), allowance));
+  }
+  return std::get<Answer>(std::move(step));
 }
 
 }  // namespace th::query

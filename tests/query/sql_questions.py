@@ -85,6 +85,18 @@ def is_same(ours: Any, theirs: Any) -> bool:
     return bool(ours == theirs) and isinstance(ours, bool) == isinstance(theirs, bool)
 
 
+def has_type(value: Any, name: str) -> bool:
+    if value is None:
+        return True
+    if name.startswith("decimal"):
+        precision, scale = map(int, name[8:-1].split(","))
+        written = Decimal(value).as_tuple()
+        return written.exponent == -scale and len(written.digits) <= precision
+    if name.startswith("int"):
+        return type(value) is int and -(2 ** (int(name[3:]) - 1)) <= value < 2 ** (int(name[3:]) - 1)
+    return isinstance(value, {"float64": Decimal | int, "bool": bool}.get(name, str))
+
+
 class Twins:
     """One table in both."""
 
@@ -108,13 +120,17 @@ class Twins:
         if gone:
             keys = [{"account": row["account"], "id": row["id"]} for row in gone]
             self.cluster.retrying("POST", f"/v1/tables/{self.table}/deletions", keys).ok()
+        self.copy(self.table, COLUMNS, list(self._rows.values()))
+
+    def copy(self, table: str, columns: dict[str, tuple[str, str, bool]], rows: list[dict[str, Any]]) -> None:
+        """To DuckDB."""
         with tempfile.NamedTemporaryFile("w") as file:
-            json.dump(list(self._rows.values()), file)
+            json.dump(rows, file)
             file.flush()
-            texts = dict.fromkeys(COLUMNS, "varchar")
-            casts = ", ".join(f"{name}::{kind} as {name}" for name, (_, kind, _) in COLUMNS.items())
+            texts = dict.fromkeys(columns, "varchar")
+            casts = ", ".join(f"{name}::{kind} as {name}" for name, (_, kind, _) in columns.items())
             source = f"read_json('{file.name}', columns = {texts})"
-            self.database.execute(f"create or replace table {self.table} as select {casts} from {source}")
+            self.database.execute(f"create or replace table {table} as select {casts} from {source}")
 
     def compare(self, sql: str) -> str:
         """Fails unless both answer alike. Gives "rows", "empty", or "overflow" if either has refused for that."""
@@ -126,7 +142,10 @@ class Twins:
             theirs = self.database.execute(sql).fetchall()
         except (duckdb.OutOfRangeException, duckdb.ConversionException):
             return "overflow"
-        ours = [list(row.values()) for row in json.loads(response.body, parse_float=Decimal)["rows"]]
+        answer = json.loads(response.body, parse_float=Decimal)
+        ours = [list(row.values()) for row in answer["rows"]]
+        for row in answer["rows"]:
+            assert all(has_type(row[each["name"]], each["type"]) for each in answer["columns"]), f"{sql}: {answer}"
         assert len(ours) == len(theirs), f"{sql}: {len(ours)} rows, and not {len(theirs)}"
         for number, (our, their) in enumerate(zip(ours, theirs, strict=True)):
             same = all(is_same(*pair) for pair in zip(our, their, strict=True))

@@ -14,7 +14,7 @@ def test_a_printed_float_finds_its_row(cluster: Cluster) -> None:
     cluster.insert(table, [{"k": 1, "id": 1, "v": score}, {"k": 1, "id": 2, "v": -score}])
     for test in (f"= {score}", f"= {-score}", f"in ({score}, 7)", f"between {score} and {score}"):
         answer = cluster.retrying("POST", "/v1/query", {"sql": f"select count(*) n from {table} where v {test}"})
-        assert answer.ok() == {"rows": [{"n": 1}]}, test
+        assert answer.ok()["rows"] == [{"n": 1}], test
 
 
 @pytest.mark.parametrize("test", ["v = cast({} as double)", "v - {} = 0", "v = case when id = 1 then {} else v end"])
@@ -22,14 +22,14 @@ def test_a_long_constant_keeps_its_value_in_an_expression(cluster: Cluster, test
     table, score = create_with(cluster, v="float64"), 0.1291863746695706
     cluster.insert(table, [{"k": 1, "id": 1, "v": score}])
     sql = f"select count(*) n from {table} where {test.format(score)}"
-    assert cluster.retrying("POST", "/v1/query", {"sql": sql}).ok() == {"rows": [{"n": 1}]}
+    assert cluster.retrying("POST", "/v1/query", {"sql": sql}).ok()["rows"] == [{"n": 1}]
 
 
 def test_a_long_decimal_equals_the_float_of_its_digits(cluster: Cluster) -> None:
     table, score = create_with(cluster, v="float64", d="decimal(18,16)"), 0.1291863746695706
     cluster.insert(table, [{"k": 1, "id": n, "v": v, "d": str(v)} for n, v in enumerate([score, -score, 0.1, 0])])
     sql = f"select count(*) n from {table} where v = d and v = cast(d * 1.0 as double)"
-    assert cluster.retrying("POST", "/v1/query", {"sql": sql}).ok() == {"rows": [{"n": 4}]}
+    assert cluster.retrying("POST", "/v1/query", {"sql": sql}).ok()["rows"] == [{"n": 4}]
 
 
 def test_a_quotient_of_long_decimals_is_the_nearest_float(cluster: Cluster) -> None:

@@ -1,5 +1,6 @@
 """A query is a call like any other, and what is outside the subset is refused by name."""
 
+import datetime
 import json
 from decimal import Decimal
 from pathlib import Path
@@ -10,7 +11,7 @@ import tallyhost
 from exports import example, run_line
 from harness import Cluster, eventually
 from small_tables import create_with
-from sql_questions import Twins, ask
+from sql_questions import SCHEMA, Twins, ask
 
 
 @pytest.fixture(scope="module")
@@ -73,7 +74,10 @@ def test_names_types_and_ties(cluster: Cluster) -> None:
     cluster.insert(table, [{"k": n, "id": 1, "v": v, "x": x, "p": "9" * 16} for n, (v, x) in enumerate(values)])
     sql = f"select count(*), sum(x), count(distinct V), sum(p) * 1000, max(k) > 2 as ok from {table}"
     assert ask(cluster, sql).body == (
-        b'{"rows":[{"count(*)":4,"sum(x)":1.5,"count(DISTINCT v)":3,"column4":39999999999999996000.00,"ok":true}]}'
+        b'{"columns":[{"name":"count(*)","type":"int64"},{"name":"sum(x)","type":"float64"},'
+        b'{"name":"count(DISTINCT v)","type":"int64"},{"name":"column4","type":"decimal(38,2)"},'
+        b'{"name":"ok","type":"bool"}],'
+        b'"rows":[{"count(*)":4,"sum(x)":1.5,"count(DISTINCT v)":3,"column4":39999999999999996000.00,"ok":true}]}'
     )
     for keys in ("v", "v, id"):
         for rest in ("", "order by count(*) desc limit 4", "order by count(*) limit 4"):
@@ -82,22 +86,30 @@ def test_names_types_and_ties(cluster: Cluster) -> None:
 
 
 REFUSALS = {
-    "select * from ledger": "* outside count(*)",
-    "select amount from ledger": "export gives rows",
+    "select sum(*) from ledger": "* in that place",
+    "select *": "needs a table",
     "select kind, amount from ledger group by kind": "amount must be in GROUP BY",
-    "select count(*) from ledger a join ledger b using (id)": "JOIN",
-    "select count(*) from ledger, ledger": "JOIN",
-    "select count(*) from (select 1) t": "a subquery",
-    "select count(*) from ledger where id in (select 1)": "a subquery",
-    "with t as (select 1) select count(*) from ledger": "WITH",
-    "select count(*) from ledger union all select 1": "UNION",
-    "select sum(amount) over () from ledger": "OVER",
+    "select count(*) from ledger a right join ledger b using (id)": "RIGHT JOIN",
+    "select count(*) from ledger a full join ledger b using (id)": "FULL JOIN",
+    "select count(*) from ledger a natural join ledger b": "NATURAL JOIN",
+    "select count(*) from ledger a, lateral (select a.id) b": "LATERAL",
+    "select count(*) from ledger, ledger": "two tables in FROM",
+    "select count(id) from ledger a, ledger b": "fits several columns",
+    "select count(*) from ledger where id > any (select 1)": "> ANY",
+    "with recursive t as (select 1) select count(*) from ledger": "WITH RECURSIVE",
+    "with t as (delete from ledger returning id) select * from t": "other than SELECT",
+    "select count(*) from ledger except select 1": "EXCEPT",
+    "select sum(amount) over (groups 1 preceding) from ledger": "GROUPS",
+    "select " + "(select " * 100 + "1" + ")" * 100: "64 deep",
+    "with a0 as (select 1), "
+    + ", ".join(f"a{n + 1} as (select 1 from a{n} x, a{n} y)" for n in range(40))
+    + " select * from a40": "too long",
     "select kind from ledger group by rollup (kind)": "ROLLUP",
     "select distinct on (kind) kind from ledger": "DISTINCT ON",
     "select median(amount) from ledger": "the function median",
     "select count(*) from ledger where note ilike 'a'": "ILIKE",
     "select count(*) from ledger where note = E'a\\'b'": "a string with escapes",
-    "select count(*) from ledger where id = $1": "a parameter",
+    "select count(*) from ledger where id = $1": "has no value",
     "select count(*) from ledger group by ts at time zone 'CET'": "AT TIME ZONE",
     "select count(*) from ledger group by date_trunc('fortnight', ts)": "the unit 'fortnight'",
     "select sum(amount // 2) from ledger": "the operator //",
@@ -105,7 +117,6 @@ REFUSALS = {
     "delete from ledger": "other than SELECT (DELETE)",
     "select count(*) from ledger; drop table ledger": "nothing after its semicolon",
     "": "must start with SELECT",
-    "select count(*)": "needs a table",
     "select count(*) from ledger where": "syntax error at end",
     "select count(*) 'n' 'm' from ledger": "syntax error at or near 'n'",
     "select count(*) from ledger where note = 'a": "a string does not close",
@@ -116,7 +127,6 @@ REFUSALS = {
     "select count(*) from ledger where sum(amount) > 0": "cannot stand in WHERE",
     "select max(count(*)) from ledger": "cannot stand in another aggregate",
     "select sum(note) from ledger": "sum takes a number",
-    "select count(*), count(*) from ledger": "two columns are named",
     "select count(*) from ledger order by 2": "from 1 to 1",
     "select count(*) from ledger limit -1": "LIMIT must be a whole number",
     "select sum(" + "id+" * 2000 + "1) from ledger": "64 deep",
@@ -148,11 +158,22 @@ def test_it_needs_the_right_to_read(twins: Twins) -> None:
     sql = "select count(*) as n from ledger"
     reader, stranger = token_of("reader", read=["a", "Ledger"]), token_of("Ledger", call=["*"], write=["*"], read=["L"])
     answer = ask(cluster, sql, token=reader)
-    assert answer.ok() == {"rows": [{"n": 2000}]}
+    assert answer.ok()["rows"] == [{"n": 2000}]
     assert "rows;desc=2000" in answer.headers["server-timing"]
     assert ask(cluster, sql, token="").status == 401
     for hidden in (sql, "select count(nothing) from ledger", "select count(*) from nothing"):
         assert ask(cluster, hidden, token=stranger).status == 403
+    only_a = token_of("only_a", read=["a"])
+    cluster.create_table("a", SCHEMA)
+    for hidden in (
+        "select count(*) from a join ledger using (id)",
+        "select count(*) from a where false and id in (select id from public.ledger)",
+        "with unused as (select 1 from ledger) select count(*) from a",
+        "with ledger as (select id from ledger) select count(*) from ledger",
+        "select 1 from a union all select (select max(id) from ledger)",
+    ):
+        assert ask(cluster, hidden, token=only_a).status == 403
+    assert ask(cluster, "with ledger as (select id from a) select * from ledger", token=only_a).ok()["rows"] == []
     eventually(lambda: "audit: POST /v1/query by Ledger: 403" in "".join(map(cluster.log, cluster.ids)), "an audit")
     assert cluster.call("(sql)/", {"sql": sql}, token=stranger).status == 404
     assert cluster.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}", token=stranger).status == 404
@@ -167,10 +188,52 @@ def test_keys_receipts_and_the_python_client(cluster: Cluster) -> None:
         client.insert(table, [{"k": 2, "id": 1, "v": "0.20"}])
         again = client.query(sql, key="once", deadline_ms=10_000)
         assert (again.replayed, again.body) == (True, first.body)
-        assert client.result(first.call_id).json() == {"rows": [{"total": Decimal("0.10")}]}
+        assert client.result(first.call_id).json()["rows"] == [{"total": Decimal("0.10")}]
         assert sum(partition["rows"] for partition in client.receipt(first.call_id)["partitions"]) == 1
-        assert client.query(sql, deadline_ms=10_000).json() == {"rows": [{"total": Decimal("0.30")}]}
+        assert client.query(sql, deadline_ms=10_000).json()["rows"] == [{"total": Decimal("0.30")}]
     assert ask(cluster, sql + " limit 1", headers={"Idempotency-Key": "once"}).json()["code"] == "key_reused"
+
+
+def test_parameters_are_values_and_never_sql(twins: Twins) -> None:
+    def rows(sql: str, *params: object) -> Any:
+        return client.query(sql, params, deadline_ms=10_000).json()["rows"]
+
+    with tallyhost.Client(twins.cluster.url(), twins.cluster.token) as client:
+        values = ["it's $2; --", Decimal("-12345678901234567890.10"), 2**63, True, None]
+        assert [*rows("select $1 a, $2 b, $3 c, $4 d, $5 e", *values)[0].values()] == values
+        count = "select count(*) from ledger where "
+        for sql, params, written in (
+            ("ts >= $1 and kind = $2", [datetime.date(2026, 1, 9), "refund"], "ts >= '2026-01-09' and kind = 'refund'"),
+            ("account in ($1, 3, $2) and amount > -$1", [1, 2], "account in (1, 2, 3) and amount > -1"),
+            ("account in ($1, $2)", [1, None], "account = 1"),
+            (
+                "kind = any($1) and shop <> all($2)",
+                [["refund", "x"], [-5, 0]],
+                "kind = 'refund' and shop not in (-5, 0)",
+            ),
+            ("score <> all($1)", [[]], "true"),
+        ):
+            assert rows(count + sql, *params) == rows(count + written) != [{"count(*)": 0}]
+        assert len(rows("select id from ledger limit $1", 3)) == 3
+    for params in (b"{}", b"[{}]", b"[[[1]]]", b"[[null]]", b"[nul]", b"[1,]", b'[1], "params": [1]', b"[1x]", b"[-]"):
+        body = b'{"sql": "select $1", "params": %s}' % params
+        assert twins.cluster.retrying("POST", "/v1/query", body).status == 400, params
+    many = {"sql": "select 1 where 'a' in (" + "$1, " * 1000 + "$1)", "params": ["x" * 500_000]}
+    assert "too long" in twins.cluster.retrying("POST", "/v1/query", many).json()["detail"]
+
+
+def test_rows_are_stored_only_under_a_key(twins: Twins) -> None:
+    cluster = twins.cluster
+    for sql in ("select * from ledger", "select * from (select note from ledger limit 3) v union all select 'x'"):
+        listed = ask(cluster, sql, headers={"Tallyhost-Receipt": "full"})
+        call = f"/v1/calls/{listed.headers['tallyhost-call-id']}"
+        assert listed.ok()["rows"]
+        assert cluster.retrying("GET", call).json()["reason"] == "rows_not_stored"
+        assert cluster.retrying("GET", call + "/receipt").ok()["partitions"]
+        kept = ask(cluster, sql, headers={"Idempotency-Key": sql})
+        assert (
+            cluster.retrying("GET", f"/v1/calls/{kept.headers['tallyhost-call-id']}").body == kept.body == listed.body
+        )
 
 
 def test_a_list_of_keys_visits_only_their_partitions(twins: Twins) -> None:

@@ -8,6 +8,7 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 from sql_questions import Questions, Twins, ask
+from sql_relations import Relations, add_small_tables
 
 # For a longer run, name other seeds, as in TALLYHOST_QUERY_SEEDS=100-199.
 FIRST, LAST = map(int, os.environ.get("TALLYHOST_QUERY_SEEDS", "1-2").split("-"))
@@ -26,11 +27,23 @@ def test_random_queries(cluster: Cluster, seed: int) -> None:
 
 
 @SEEDS
+def test_random_rows_joins_subqueries_and_windows(cluster: Cluster, seed: int) -> None:
+    twins = Twins(cluster, f"r{seed}", seed, rows=2000)
+    add_small_tables(cluster, twins, seed)
+    relations = Relations(random.Random(seed), twins.table)
+    outcomes = Counter(twins.compare(relations.query()) for _ in range(400))
+    assert outcomes["rows"] > 250
+
+
+@SEEDS
 def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> None:
     cluster = start_cluster(partitions=4, limits=LIMITS)
     twins = Twins(cluster, "t", seed, rows=20_000)
     questions = Questions(random.Random(-seed), twins.table)
     queries = [questions.query() for _ in range(30)]
+    add_small_tables(cluster, twins, seed)
+    relations = Relations(random.Random(-seed), twins.table)
+    queries += [relations.query() for _ in range(10)]
     leader = cluster.status()["partitions"][0]["leader"]
     for step in (None, None, None, cluster.kill, None, cluster.start):
         if step:
@@ -72,6 +85,30 @@ def test_caps_hold_and_rankings_fit_them(start_cluster: StartCluster) -> None:
         "having sum(amount) > 1000 order by id desc",
     ):
         assert twins.compare(f"{grouped} {rest}") == "rows"
+
+
+def test_only_bounded_partials_move_unless_rows_are_asked_for(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(limits={"default_budget.call_bytes": "128KiB"})
+    twins = Twins(cluster, "t", seed=1, rows=40_000)
+    add_small_tables(cluster, twins, seed=1)
+    refusal = ask(cluster, "select * from t").json()
+    assert (refusal["code"], "tallyhost export" in refusal["detail"]) == ("budget", True)
+    assert ask(cluster, "select count(*) from t a join t b using (id)").json()["code"] == "budget"
+    assert len(ask(cluster, "select * from t limit 10").ok()["rows"]) == 10
+    for sql in (
+        "select * from t order by ts desc, id limit 10",
+        "select * from t order by note desc, kind, id desc limit 10 offset 3",
+        "select * from t order by price nulls first, ratio desc, id limit 10",
+        "select id, tier from t join t_shops on sid = shop where cap > 99 order by amount desc, id limit 10",
+        "select id, tier from t left join t_shops on sid = shop order by amount desc, id limit 10",
+        "select id from t where shop not in (select sid from t_shops) order by id limit 10",
+        "select tier, sum(id * rate), avg(ratio) from t join t_shops on sid = shop group by 1 order by 1",
+        "select * from (select id, sum(amount) s from t group by id) v order by s desc, id limit 5",
+        "with v as (select id, sum(shop) s from t group by id) select id from v, t_shops where s > 2900 and sid = 1 order by 1",
+        "select max(gap) from (select id - lag(id) over (partition by account order by ts, id) gap from t) v",
+        "select ts::date, count(distinct account) from t where id % 2 = 0 group by 1 order by 2 desc, 1",
+    ):
+        assert twins.compare(sql) == "rows"
 
 
 def test_a_ranking_fits_though_its_nominees_are_far_longer_than_other_keys(start_cluster: StartCluster) -> None:

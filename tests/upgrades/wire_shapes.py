@@ -21,6 +21,7 @@ RETIRED = {
         "follow::PgKeySpellings",
         "follow::PgNote::Proof",
         "follow::PgStaleKeys",
+        "query::GroupPlan",  # It never left its coordinator.
     )
 }
 RENAMED = {

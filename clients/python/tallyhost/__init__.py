@@ -332,10 +332,22 @@ class Client:
         timeout_s = deadline_ms / 1000 + _GRACE_S
         return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
 
-    def query(self, sql: str, *, key: str | None = None, deadline_ms: int = 800, receipt: bool = False) -> Answer:
-        """Asks a question in SQL. It is a call, whose `json()["rows"]` has a dictionary for each row."""
+    def query(
+        self,
+        sql: str,
+        params: Sequence[object] = (),
+        *,
+        key: str | None = None,
+        deadline_ms: int = 800,
+        receipt: bool = False,
+    ) -> Answer:
+        """Asks a question in SQL. It is a call, whose `json()["rows"]` has a dictionary for each row.
+
+        `params` are the values of $1, $2 and so on. It has no key unless you give one, under which its rows are stored.
+        """
         headers, timeout_s = _call_headers(deadline_ms, receipt), deadline_ms / 1000 + _GRACE_S
-        return self._request("POST", "/v1/query", None, {"sql": sql}, _key_or_new(key), headers, timeout_s)
+        body = {"sql": sql, **({"params": list(params)} if params else {})}
+        return self._request("POST", "/v1/query", None, body, key, headers, timeout_s)
 
     def result(self, call_id: str, *, deadline_ms: int | None = None) -> Answer:
         """A large result on a slow link may need more than the node's default deadline."""

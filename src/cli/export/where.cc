@@ -37,7 +37,10 @@ std::unexpected<Error> beyond(const Syntax& node) {
                                           {Form::is_true, "IS TRUE or IS FALSE"},
                                           {Form::is_distinct, "IS DISTINCT FROM"},
                                           {Form::choice, "CASE"},
-                                          {Form::choice_by, "CASE"}};
+                                          {Form::choice_by, "CASE"},
+                                          {Form::scalar, "a subquery"},
+                                          {Form::exists, "a subquery"},
+                                          {Form::in_select, "a subquery"}};
   return beyond(names.contains(node.kind) ? names.at(node.kind) : "a condition in that place");
 }
 
@@ -169,7 +172,7 @@ class Translator {
 
 Result<Condition> parse_where(const std::string& text, const Schema& schema, const ReadOptions& options) {
   const query::Statement statement = TH_TRY(query::parse("select where " + text));
-  const query::Select& select = *statement.select;
+  const query::Select& select = *statement.parsed->select;
   if (!select.where || !select.groups.empty() || select.having || !select.sorts.empty() || select.limit ||
       select.offset)
     return beyond("anything after the condition");

@@ -39,9 +39,11 @@ std::optional<int> decimals_of(const Term& term, std::span<const TermId> values,
 }  // namespace
 
 Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Facts> facts) {
-  const std::span<const TermId> values = std::span(term.args).subspan(term.op == Op::choose ? 1 : 0);
-  const auto all = [&](std::span<const TermId> args, bool Facts::* fact) {
-    return !args.empty() && std::ranges::all_of(args, [&](TermId arg) { return facts[arg].*fact; });
+  // The arguments of an input say only what it rests on.
+  const std::span<const TermId> args = std::span(term.args).first(term.op == Op::input ? 0 : term.args.size());
+  const std::span<const TermId> values = args.subspan(term.op == Op::choose ? 1 : 0);
+  const auto all = [&](std::span<const TermId> some, bool Facts::* fact) {
+    return !some.empty() && std::ranges::all_of(some, [&](TermId arg) { return facts[arg].*fact; });
   };
   const auto any = [&](bool Facts::* fact) {
     return std::ranges::any_of(values, [&](TermId arg) { return facts[arg].*fact; });
@@ -52,7 +54,7 @@ Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Fa
   const bool divides = term.op == Op::divide || term.op == Op::remainder;
   const bool stays_finite = all(values, &Facts::is_finite) && (!divides || facts[term.args[1]].is_never_zero);
   return {
-      .is_fixed = is_null || term.op == Op::constant || all(term.args, &Facts::is_fixed),
+      .is_fixed = is_null || term.op == Op::constant || all(args, &Facts::is_fixed),
       .is_of_row = term.op == Op::input || any(&Facts::is_of_row),
       .is_divided = term.type.kind == Kind::quotient || any(&Facts::is_divided),
       .is_never_zero = is_null || (term.op == Op::constant && comparable(term.low.value(), term.type) != 0) ||

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/contains.h"
 #include "query/run/calendar.h"
 #include "rows/column/scan_spec.h"
 
@@ -51,13 +52,15 @@ Term without_buckets(const Terms& terms, Term test) {
 }
 
 // Those that together say the same as the condition, or none.
-Filters filters_for(const Terms& terms, TermId condition, const Schema& schema) {
+Filters filters_for(const Context& context, TermId condition) {
+  const Terms& terms = context.terms;
   const bool is_negated = terms[condition].op == Op::negation;
-  Term test = without_buckets(terms, terms[is_negated ? terms[condition].args[0] : condition]);
+  if (is_negated) condition = terms[condition].args[0];
+  Term test = without_buckets(terms, terms[condition]);
   const bool is_flipped = test.op == Op::less && terms[test.args[0]].op == Op::constant;
-  const Term& subject = test.args.empty() ? test : terms[test.args[is_flipped ? 1 : 0]];
-  if (subject.op != Op::input) return {};
-  const Column& column = schema.columns[subject.low.low];
+  const Column* const stored = context.input_of(test.args.empty() ? condition : test.args[is_flipped ? 1 : 0]).stored;
+  if (stored == nullptr) return {};
+  const Column& column = *stored;
   if (test.op == Op::input) return range_filters(column, is_negated ? 0 : 1, is_negated ? 0 : 1);
   if (test.op == Op::is_null) return {{column.name, is_negated ? not_null : is_null}};
   if (test.op == Op::less) {
@@ -77,32 +80,51 @@ Filters filters_for(const Terms& terms, TermId condition, const Schema& schema) 
   return filters;
 }
 
+// As `x AND NULL`, or false.
+bool is_never_true(const Terms& terms, TermId id) {
+  const Term& term = terms[id];
+  return term.op == Op::null || (term.op == Op::constant && term.low.low == 0) ||
+         (term.op == Op::all && terms[term.args[1]].op == Op::null);
+}
+
 }  // namespace
 
-std::vector<TermId> conjuncts_of(const Terms& terms, std::optional<TermId> condition) {
+std::vector<TermId> conjuncts_of(const Terms& terms, std::span<const TermId> conditions,
+                                 std::span<const TermId> whole) {
   std::vector<TermId> conjuncts;
-  std::vector<TermId> unread;
-  if (condition) unread.push_back(*condition);
+  std::vector<TermId> unread(conditions.rbegin(), conditions.rend());
   for (std::set<TermId> seen; !unread.empty();) {
     const TermId id = unread.back();
     unread.pop_back();
     if (!seen.insert(id).second) continue;
     const Term& term = terms[id];
-    term.op == Op::all ? void(unread.insert(unread.end(), term.args.rbegin(), term.args.rend()))
-                       : conjuncts.push_back(id);
+    const bool splits = !contains(whole, id);
+    if (splits && term.op == Op::all) {
+      unread.insert(unread.end(), term.args.rbegin(), term.args.rend());
+    } else if (splits && (term.op == Op::any || term.op == Op::coalesce) && is_never_true(terms, term.args[1])) {
+      unread.push_back(term.args[0]);
+    } else if (term.op != Op::constant || term.low.low == 0) {
+      conjuncts.push_back(id);
+    }
   }
   return conjuncts;
 }
 
-Result<> push_filters(Bound& bound, const Schema& schema, abi::Plan& plan) {
+Result<std::optional<TermId>> all_of(Terms& terms, std::span<const TermId> conditions) {
+  std::optional<TermId> all;
+  for (const TermId condition : conditions) all = all ? TH_TRY(terms.join(Op::all, *all, condition)) : condition;
+  return all;
+}
+
+Result<std::optional<TermId>> push_filters(Context& context, std::span<const TermId> conditions, const Schema& schema,
+                                           abi::Plan& plan) {
   const Column& key = *schema.find(schema.partition_by);
   Filters& pushed = plan.filters.emplace_back();
-  for (const TermId condition : conjuncts_of(bound.terms, std::exchange(bound.where, {}))) {
-    const std::optional<Constant> constant = bound.terms.constant_at(condition);
-    if (constant && constant->value == 1) continue;
-    Filters filters = constant ? Filters{{key.name, in}} : filters_for(bound.terms, condition, schema);
+  std::vector<TermId> rest;
+  for (const TermId condition : conjuncts_of(context.terms, conditions)) {
+    Filters filters = context.terms.constant_at(condition) ? Filters{{key.name, in}} : filters_for(context, condition);
     if (filters.empty() || pushed.size() + filters.size() > kMaxFilters) {
-      bound.where = bound.where ? TH_TRY(bound.terms.join(Op::all, *bound.where, condition)) : condition;
+      rest.push_back(condition);
     } else if (abi::Filter& first = filters[0];
                !plan.keys && first.column == key.name && (first.compare == eq || first.compare == in)) {
       plan.keys = std::move(first.values);
@@ -113,7 +135,7 @@ Result<> push_filters(Bound& bound, const Schema& schema, abi::Plan& plan) {
   }
   // So that the order in which they were written makes no other family of slices.
   std::ranges::stable_sort(pushed, {}, &abi::Filter::column);
-  return {};
+  return all_of(context.terms, rest);
 }
 
 }  // namespace th::query

@@ -1,13 +1,17 @@
 #pragma once
 
-#include "query/plan/binder.h"
+#include "query/plan/context.h"
 
 namespace th::query {
 
-// The conditions that AND joins in this one.
-std::vector<TermId> conjuncts_of(const Terms& terms, std::optional<TermId> condition);
+// Conditions that are all true exactly where these are, and that no AND joins, unless they are among `whole`.
+std::vector<TermId> conjuncts_of(const Terms& terms, std::span<const TermId> conditions,
+                                 std::span<const TermId> whole = {});
+// Nothing if there are none.
+Result<std::optional<TermId>> all_of(Terms& terms, std::span<const TermId> conditions);
 
-// Gives the plan the conditions of WHERE that a scan can apply, as its filters and keys. The rest stay in `bound`.
-Result<> push_filters(Bound& bound, const Schema& schema, abi::Plan& plan);
+// Gives the plan the conditions that a scan can apply, as its filters and keys, and returns the rest.
+Result<std::optional<TermId>> push_filters(Context& context, std::span<const TermId> conditions, const Schema& schema,
+                                           abi::Plan& plan);
 
 }  // namespace th::query

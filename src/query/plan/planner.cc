@@ -1,130 +1,199 @@
 #include "query/plan/planner.h"
 
-#include <numeric>
-
-#include "base/codec.h"
 #include "base/contains.h"
+#include "query/plan/binder.h"
 #include "query/plan/filters.h"
-#include "query/plan/ranking.h"
+#include "query/plan/flow.h"
+#include "query/plan/joined_groups.h"
+#include "query/plan/joins.h"
+#include "query/sql/refusal.h"
 
 namespace th::query {
 namespace {
 
-// Splits the terms of a statement into those of rows and those of groups.
-class Planner {
- public:
-  Planner(Bound bound, const std::string& table, const Schema& schema) : bound_(std::move(bound)), schema_(schema) {
-    rows_.table = table;
+constexpr std::uint8_t kWidestPrecision = 38;
+
+// A condition on keys alone is applied to the rows, where a scan may take it. A float's key is not quite its value.
+void move_conditions_of_keys(Context& context, Block& block) {
+  if (block.keys.empty()) return;
+  std::vector<TermId> having;
+  for (const TermId condition : conjuncts_of(context.terms, block.having, block.keys)) {
+    bool is_of_keys = true;
+    context.walk({&condition, 1}, [&](TermId id) {
+      const Term& term = context.terms[id];
+      const bool is_key = contains(block.keys, id);
+      is_of_keys &= is_key ? !term.type.is_float() : term.op != Op::aggregate && term.op != Op::input;
+      return !is_key;
+    });
+    (is_of_keys ? block.where : having).push_back(condition);
   }
+  block.having = std::move(having);
+}
 
-  Result<abi::Plan> run() && {
-    TH_TRY(push_filters(bound_, schema_, plan_));
-    std::optional<abi::Ordering> ordering = find_ordering(bound_);
-    if (bound_.where) rows_.where = of_rows(*bound_.where);
-    TH_TRY(add_tallies(ordering ? std::optional(ordering->first) : std::nullopt));
-    if (ordering) rank(*std::move(ordering));
-    number_columns();
-    plan_.args = encode(rows_);
-    plan_.state = encode(of_groups());
-    return std::move(plan_);
+// The whole of the block's grouping as one stage, if hosts can do it.
+std::optional<Scan> as_one_scan(Context& context, const Block& block) {
+  const Source& source = block.sources[0];
+  if (block.sources.size() != 1 || !source.is_stored()) return std::nullopt;
+  Scan scan{.source = &source, .where = block.where, .keys = block.keys, .having = block.having};
+  for (const auto& [aggregate, result] : block.aggregates) {
+    if (aggregate.fold > Fold::max) return std::nullopt;
+    scan.aggregates.push_back({aggregate, result});
   }
+  const auto is_own = [&](TermId id) { return (context.owners_of(id) & ~only(source.owner)).none(); };
+  if (!std::ranges::all_of(scan.row_terms(), is_own)) return std::nullopt;
+  if (block.has_windows || block.distinct) return scan;
+  scan.sorts = block.sorts;
+  scan.limit = block.end();
+  return scan;
+}
 
- private:
-  TermId of_rows(TermId id) { return bound_.terms.copy(id, rows_.terms, copied_); }
+Result<Flow> plan_groups(Context& context, Block& block) {
+  move_conditions_of_keys(context, block);
+  std::optional<Scan> scan = as_one_scan(context, block);
+  Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block));
+  TH_TRY(filter(context, flow, block.having));
+  return flow;
+}
 
-  // The aggregate that ranks is the first measure.
-  Result<> add_tallies(std::optional<std::uint32_t> ranking) {
-    const TermId one = TH_TRY(bound_.terms.integer(1));
-    RowPlan::Tally& groups = rows_.tallies.emplace_back();
-    for (const TermId key : bound_.keys) groups.keys.push_back(of_rows(key));
-    const auto needs_bytes = [this](TermId key) {
-      return rows_.terms[key].nullable && rows_.terms[key].type.kind != Kind::text;
-    };
-    groups.composite = groups.keys.size() > 1 || std::ranges::any_of(groups.keys, needs_bytes) ||
-                       (!groups.keys.empty() && std::ranges::any_of(bound_.aggregates, &Bound::Aggregate::distinct));
-    if (ranking) std::ignore = place(bound_.aggregates[*ranking], one);
-    for (const Bound::Aggregate& aggregate : bound_.aggregates)
-      bound_.groups.aggregates.push_back(place(aggregate, one));
-    if (rows_.tallies[0].measures.empty()) std::ignore = place({Fold::count, one}, one);
-    return {};
+// Equal rows travel as one, with their count.
+Result<Flow> plan_rows(Context& context, Block& block) {
+  Joins joins = TH_TRY(Joins::make(context, block));
+  for (const TermId id : block.output_terms()) joins.need(id);
+  for (const TermId id : block.sort_terms()) joins.need(id);
+  Flow flow = TH_TRY(joins.join_all());
+  if (const std::optional<TermId> weight = TH_TRY(joins.weight_without(nullptr))) {
+    const std::uint32_t column = TH_TRY(append(context, flow, {&*weight, 1}));
+    push(flow, RepeatPlan{column, block.has_windows ? UINT64_MAX : block.end()});
   }
+  return flow;
+}
 
-  GroupPlan::Aggregate place(const Bound::Aggregate& aggregate, TermId one) {
-    std::vector<RowPlan::Tally>& tallies = rows_.tallies;
-    const TermId term = of_rows(aggregate.term);
-    if (!aggregate.distinct) {
-      std::vector<RowPlan::Measure>& measures = tallies[0].measures;
-      const RowPlan::Measure measure{aggregate.fold, term};
-      if (!contains(measures, measure)) measures.push_back(measure);
-      return {aggregate.fold, 0, static_cast<std::uint32_t>(std::ranges::find(measures, measure) - measures.begin())};
-    }
-    std::vector<TermId> keys = tallies[0].keys;
-    keys.push_back(term);
-    const auto found = std::ranges::find(tallies, keys, &RowPlan::Tally::keys);
-    const auto number = static_cast<std::uint32_t>(found - tallies.begin());
-    if (found == tallies.end())
-      tallies.push_back({.keys = keys, .composite = keys.size() > 1, .measures = {{Fold::count, of_rows(one)}}});
-    return {aggregate.fold, number};
+// The exact numbers of which a term is the quotient wherever it is not null.
+std::optional<std::array<TermId, 2>> division_of(const Terms& terms, const Flow& flow, TermId id) {
+  const Term& term = terms[id];
+  if (contains(flow.columns, id)) return std::nullopt;
+  if (term.op == Op::choose && terms[term.args[2]].op == Op::null) return division_of(terms, flow, term.args[1]);
+  if (term.op == Op::to_real) return division_of(terms, flow, term.args[0]);
+  if (term.op != Op::divide) return std::nullopt;
+  const auto operand = [&](TermId arg) {
+    return terms[arg].op == Op::to_real && !contains(flow.columns, arg) ? terms[arg].args[0] : arg;
+  };
+  const std::array division{operand(term.args[0]), operand(term.args[1])};
+  const auto is_exact = [&](TermId part) { return terms.type(part).kind == Kind::exact; };
+  return std::ranges::all_of(division, is_exact) ? std::optional(division) : std::nullopt;
+}
+
+Result<> sort(Context& context, const Block& block, Flow& flow) {
+  SortPlan plan{.offset = block.offset, .limit = block.limit};
+  std::vector<TermId> columns;
+  for (const auto [term, descending, nulls_first] : block.sorts) {
+    const auto division = block.is_grouped ? division_of(context.terms, flow, term) : std::nullopt;
+    plan.keys.push_back({static_cast<std::uint32_t>(columns.size()), descending, nulls_first, division.has_value()});
+    columns.push_back(term);
+    if (division) columns.insert(columns.end(), division->begin(), division->end());
   }
+  const std::uint32_t first = columns.empty() ? 0 : TH_TRY(append(context, flow, columns));
+  for (SortKey& key : plan.keys) key.column += first;
+  push(flow, std::move(plan));
+  return {};
+}
 
-  void rank(abi::Ordering ordering) {
-    RowPlan::Tally& groups = rows_.tallies[0];
-    const Term& key = rows_.terms[groups.keys[0]];
-    ordering.local =
-        !groups.composite && key.op == Op::input && schema_.columns[key.low.low].id == schema_.partition_by;
-    if (ordering.formula == abi::Formula::first && !ordering.ascending && ordering.conditions.empty() &&
-        groups.measures[0].fold <= Fold::sum) {
-      groups.ranking = ordering.local ? abi::Ranking::local : abi::Ranking::spanning;
-      plan_.ranks.resize(rows_.tallies.size());
-      plan_.ranks[0].keep = ordering.keep;
-      return;
-    }
-    const auto to_measure = [this](std::uint32_t& column) { column = bound_.groups.aggregates[column].measure; };
-    to_measure(ordering.first);
-    to_measure(ordering.second);
-    for (abi::Condition& condition : ordering.conditions) to_measure(condition.column);
-    plan_.orderings.push_back(std::move(ordering));
+bool lists_rows(const Block& block) {
+  return !block.is_grouped && std::ranges::any_of(block.sources, [](const Source& source) {
+    return source.is_stored() || std::ranges::any_of(source.branches, lists_rows);
+  });
+}
+
+Heading heading_of(Context& context, const Block::Output& output) {
+  using enum Heading::Sort;
+  const Type type = context.terms.type(output.term);
+  if (type.kind != Kind::exact) {
+    return {output.name, type.is_float()              ? float64
+                         : type.kind == Kind::boolean ? boolean
+                         : type.kind == Kind::time    ? timestamp
+                         : type.kind == Kind::date    ? date
+                                                      : string};
   }
+  const Column* const origin = context.input_of(output.term).origin;
+  if (origin != nullptr && origin->type == ColumnType::int32) return {output.name, int32};
+  if (origin != nullptr && origin->type == ColumnType::decimal)
+    return {output.name, decimal, origin->precision, type.scale};
+  if (type.scale == 0 && context.bits_of(output.term) <= 64) return {output.name, int64};
+  return {output.name, decimal, kWidestPrecision, type.scale};
+}
 
-  void number_columns() {
-    for (Term& term : rows_.terms) {
-      if (term.op != Op::input) continue;
-      const Column& column = schema_.columns[std::exchange(term.low.low, std::ssize(rows_.columns))];
-      rows_.columns.push_back({column.name, column.type, column.scale, column.nullable});
-    }
+std::size_t position_in(const Context& context, const Source& source, TermId column) {
+  return context.terms[column].low.low - source.columns[0].low.low;
+}
+
+// The branch takes the conditions if it can, and gives only the columns that are wanted of it.
+Result<Flow> plan_branch(Context& context, const Source& source, Block branch, std::span<const TermId> conditions,
+                         std::span<const TermId> wanted) {
+  std::vector<TermId> columns(wanted.begin(), wanted.end());
+  std::map<TermId, TermId> replaced;
+  context.walk(conditions, [&](TermId id) {
+    if (context.terms[id].op != Op::input) return true;
+    replaced[id] = branch.outputs[position_in(context, source, id)].term;
+    if (!branch.takes_conditions()) columns.push_back(id);
+    return false;
+  });
+  if (branch.takes_conditions()) {
+    for (const TermId condition : std::exchange(conditions, {}))
+      branch.add_condition(TH_TRY(context.rewrite(condition, replaced)));
   }
-
-  GroupPlan of_groups() {
-    GroupPlan& groups = bound_.groups;
-    std::map<TermId, TermId> copied;
-    for (const TermId key : bound_.keys) {
-      copied[key] = static_cast<TermId>(groups.terms.size());
-      groups.terms.push_back({.op = Op::input, .type = bound_.terms.type(key), .low = {std::ssize(groups.terms)}});
-    }
-    const auto copy = [&](TermId& id) { id = bound_.terms.copy(id, groups.terms, copied); };
-    if (groups.having) copy(*groups.having);
-    for (GroupPlan::Sort& sort : groups.sorts) copy(sort.term);
-    for (GroupPlan::Output& output : groups.outputs) copy(output.term);
-    for (Term& term : groups.terms) {
-      if (term.op != Op::aggregate) continue;
-      term.op = Op::input;
-      term.low.low += std::ssize(bound_.keys);
-    }
-    return std::move(groups);
+  std::vector<Block::Output> outputs = branch.distinct ? branch.outputs : std::vector<Block::Output>();
+  std::vector<TermId> labels(outputs.size(), kNoTerm);
+  for (const TermId column : columns) {
+    outputs.push_back(branch.outputs[position_in(context, source, column)]);
+    labels.push_back(column);
   }
-
-  Bound bound_;
-  const Schema& schema_;
-  abi::Plan plan_;
-  RowPlan rows_;
-  std::map<TermId, TermId> copied_;  // To `rows_`.
-};
+  branch.outputs = std::move(outputs);
+  Flow flow{TH_TRY(plan_block(context, std::move(branch))).tree, std::move(labels)};
+  TH_TRY(filter(context, flow, conditions));
+  return project(context, std::move(flow), wanted);
+}
 
 }  // namespace
 
-Result<abi::Plan> plan(const Statement& statement, const std::string& table, const Schema& schema, std::int64_t now_us,
-                       Level level) {
-  return Planner(TH_TRY(bind(statement, schema, now_us, level)), table, schema).run();
+Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level) {
+  Context context(statement.text, surroundings, now_us, level);
+  Block block = TH_TRY(bind_select(context, *statement.parsed->select));
+  QueryPlan plan{.lists_rows = lists_rows(block)};
+  for (const Block::Output& output : block.outputs) plan.headings.push_back(heading_of(context, output));
+  plan.tree = TH_TRY(plan_block(context, std::move(block))).tree;
+  return plan;
+}
+
+Result<Flow> plan_block(Context& context, Block block) {
+  Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
+  const std::vector<TermId> outputs = block.output_terms();
+  if (block.has_windows) {
+    std::vector<TermId> used = block.sort_terms();
+    used.insert(used.end(), outputs.begin(), outputs.end());
+    TH_TRY(attach(context, flow, used));
+  }
+  if (block.distinct) {
+    flow = TH_TRY(project(context, std::move(flow), outputs));
+    push(flow, DistinctPlan{places_from(0, outputs.size())});
+    if (!std::ranges::all_of(block.sort_terms(), [&](TermId id) { return provides(context, flow, id); }))
+      return bad_sql("after SELECT DISTINCT, ORDER BY can use only what is selected");
+  }
+  if (!block.sorts.empty() || block.is_limited()) TH_TRY(sort(context, block, flow));
+  return project(context, std::move(flow), outputs);
+}
+
+Result<Flow> plan_source(Context& context, Source& source, std::span<const TermId> conditions,
+                         std::span<const TermId> wanted) {
+  if (source.branches.empty()) {
+    Flow flow{make_tree(source.is_unit() ? Relation{1} : source.table.memory->rows)};
+    for (const Term& column : source.columns) flow.columns.push_back(TH_TRY(context.terms.add(column)));
+    TH_TRY(filter(context, flow, conditions));
+    return project(context, std::move(flow), wanted);
+  }
+  std::vector<Tree> trees;
+  for (Block& branch : source.branches)
+    trees.push_back(TH_TRY(plan_branch(context, source, std::move(branch), conditions, wanted)).tree);
+  return Flow{trees.size() == 1 ? trees[0] : make_tree(AppendPlan(), std::move(trees)), {wanted.begin(), wanted.end()}};
 }
 
 }  // namespace th::query

@@ -1,14 +1,23 @@
 #pragma once
 
-#include "base/level.h"
-#include "query/sql/syntax.h"
-#include "rows/column/schema.h"
-#include "tallyhost/abi/messages.h"
+#include "query/plan/block.h"
+#include "query/run/answer.h"
 
 namespace th::query {
 
-// What a handler would return for this statement. Its arguments are a RowPlan, and its state is a GroupPlan.
-Result<abi::Plan> plan(const Statement& statement, const std::string& table, const Schema& schema, std::int64_t now_us,
-                       Level level);
+struct QueryPlan {
+  Tree tree;
+  std::vector<Heading> headings;
+  bool lists_rows = false;
+};
+
+Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level);
+
+// Its columns are the block's outputs.
+Result<Flow> plan_block(Context& context, Block block);
+
+// The `wanted` columns of a source that is not stored, in the rows that pass the conditions. It uses its branches up.
+Result<Flow> plan_source(Context& context, Source& source, std::span<const TermId> conditions,
+                         std::span<const TermId> wanted);
 
 }  // namespace th::query

@@ -8,17 +8,16 @@ namespace {
 
 class Finder {
  public:
-  explicit Finder(Bound& bound) : bound_(bound), terms_(bound.terms) {}
+  Finder(const Terms& terms, Scan& scan) : scan_(scan), terms_(terms) {}
 
   std::optional<abi::Ordering> run() {
-    if (bound_.keys.empty()) return std::nullopt;
-    const GroupPlan& groups = bound_.groups;
+    if (scan_.keys.empty()) return std::nullopt;
     bool has_all_conditions = true;
-    for (const TermId condition : conjuncts_of(terms_, groups.having)) has_all_conditions &= add_condition(condition);
-    const bool is_limited = groups.limit < abi::kKeepAll && groups.limit + groups.offset < abi::kKeepAll / 2;
-    if (has_all_conditions && is_limited && !groups.sorts.empty() && set_score(groups.sorts[0]) &&
+    for (const TermId condition : conjuncts_of(terms_, scan_.having)) has_all_conditions &= add_condition(condition);
+    const bool is_limited = scan_.is_limited();
+    if (has_all_conditions && is_limited && !scan_.sorts.empty() && set_score(scan_.sorts[0]) &&
         put_tie_breakers_first()) {
-      ordering_.keep = std::max(static_cast<std::uint32_t>(groups.limit + groups.offset), 1U);
+      ordering_.keep = std::max(static_cast<std::uint32_t>(scan_.limit), 1U);
       return ordering_;
     }
     if (ordering_.conditions.empty()) return std::nullopt;
@@ -29,11 +28,11 @@ class Finder {
  private:
   // The aggregate, if the term is one that hosts keep as one integer for each group.
   std::optional<std::uint32_t> column_of(TermId id) const {
-    const Term& term = terms_[id];
-    if (term.op != Op::aggregate) return std::nullopt;
-    const Bound::Aggregate& aggregate = bound_.aggregates[term.low.low];
-    if (aggregate.distinct || (aggregate.fold == Fold::sum && term.type.is_float())) return std::nullopt;
-    return static_cast<std::uint32_t>(term.low.low);
+    const auto found = std::ranges::find(scan_.aggregates, id, &Scan::Aggregated::result);
+    if (found == scan_.aggregates.end() || found->needs_values(terms_) ||
+        (found->fold == Fold::sum && terms_.type(id).is_float()))
+      return std::nullopt;
+    return static_cast<std::uint32_t>(found - scan_.aggregates.begin());
   }
 
   bool add_condition(TermId id) {
@@ -67,11 +66,11 @@ class Finder {
     const Term& fraction = terms_[term.args[1]];
     if (test.op != Op::within || fraction.op != Op::divide || terms_[term.args[2]].op != Op::null) return false;
     const std::optional<std::uint32_t> divisor = column_of(fraction.args[1]);
-    return divisor && bound_.aggregates[*divisor].fold == Fold::count && test.args[0] == fraction.args[1] &&
+    return divisor && scan_.aggregates[*divisor].fold == Fold::count && test.args[0] == fraction.args[1] &&
            test.low.value() == 1 && test.high.value() >= kUnbounded;
   }
 
-  bool set_score(GroupPlan::Sort sort) {
+  bool set_score(SortTerm sort) {
     // Hosts put a group without a score last.
     if (sort.nulls_first && terms_[sort.term].nullable) return false;
     ordering_.ascending = !sort.descending;
@@ -89,8 +88,8 @@ class Finder {
     // A division by zero gives an infinity, which is not last. Every group has a row.
     const auto operand = [&](TermId id) { return unscaled(terms_[id].op == Op::to_real ? terms_[id].args[0] : id); };
     const std::optional<std::uint32_t> divisor = column_of(operand(term.args[1]));
-    return divisor && bound_.aggregates[*divisor].fold == Fold::count &&
-           !terms_[bound_.aggregates[*divisor].term].nullable &&
+    return divisor && scan_.aggregates[*divisor].fold == Fold::count &&
+           !terms_[scan_.aggregates[*divisor].term].nullable &&
            (terms_.type(term.args[0]).kind == Kind::exact || terms_.type(operand(term.args[0])) == Type()) &&
            set_formula(abi::Formula::ratio, operand(term.args[0]), operand(term.args[1]));
   }
@@ -98,7 +97,7 @@ class Finder {
   bool set_formula(abi::Formula formula, TermId a, TermId b) {
     const std::optional<std::uint32_t> first = column_of(a);
     const std::optional<std::uint32_t> second = column_of(b);
-    if (!first || !second || std::max(bound_.aggregates[*first].fold, bound_.aggregates[*second].fold) > Fold::sum)
+    if (!first || !second || std::max(scan_.aggregates[*first].fold, scan_.aggregates[*second].fold) > Fold::sum)
       return false;
     std::tie(ordering_.formula, ordering_.first, ordering_.second) = std::tuple(formula, *first, *second);
     return true;
@@ -107,25 +106,25 @@ class Finder {
   // Hosts give a tie to the smaller key, so the rest of ORDER BY must say just that.
   bool put_tie_breakers_first() {
     std::vector<TermId> keys;
-    for (const GroupPlan::Sort& sort : std::span(bound_.groups.sorts).subspan(1)) {
-      if (!contains(bound_.keys, sort.term) || sort.descending || (sort.nulls_first && terms_[sort.term].nullable))
+    for (const SortTerm& sort : std::span(scan_.sorts).subspan(1)) {
+      if (!contains(scan_.keys, sort.term) || sort.descending || (sort.nulls_first && terms_[sort.term].nullable))
         return false;
       if (!contains(keys, sort.term)) keys.push_back(sort.term);
     }
-    for (const TermId key : bound_.keys) {
+    for (const TermId key : scan_.keys) {
       if (!contains(keys, key)) keys.push_back(key);
     }
-    bound_.keys = std::move(keys);
+    scan_.keys = std::move(keys);
     return true;
   }
 
-  Bound& bound_;
+  Scan& scan_;
   const Terms& terms_;
   abi::Ordering ordering_;
 };
 
 }  // namespace
 
-std::optional<abi::Ordering> find_ordering(Bound& bound) { return Finder(bound).run(); }
+std::optional<abi::Ordering> find_ordering(const Terms& terms, Scan& scan) { return Finder(terms, scan).run(); }
 
 }  // namespace th::query

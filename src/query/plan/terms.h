@@ -38,6 +38,8 @@ class Terms {
   Result<std::vector<TermId>> reread_together(std::span<const TermId> ids);
   // To a type that holds every value. `what` is for the error.
   Result<TermId> convert(TermId id, Type type, std::string_view what);
+  // Both, in the one type that holds them.
+  Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
   Result<TermId> condition(TermId id, std::string_view what) { return convert(id, {Kind::boolean}, what); }
   // A text becomes a number or a time, and NULL an integer or a time.
   Result<TermId> number(TermId id, std::string_view what);
@@ -67,7 +69,6 @@ class Terms {
 
  private:
   Result<Term> fold(Term term) const;
-  Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
   Result<TermId> shift(TermId time, TermId interval, int sign);
   Result<TermId> long_constant(Int128 units, Type type);
   Result<TermId> listed_quotient(TermId id, std::vector<Constant> items);

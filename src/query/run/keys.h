@@ -26,6 +26,13 @@ inline void append_key_text(std::string& key, std::string_view text) {
   key += '\0';
 }
 
+// The same with every bit flipped, so it ends with ff.
+inline void append_descending_key_text(std::string& key, std::string_view text) {
+  const std::size_t start = key.size();
+  append_key_text(key, text);
+  for (char& each : std::span(key).subspan(start)) each = static_cast<char>(~each);
+}
+
 // These take a part off the front of a key. One that is cut short gives some value.
 inline bool take_key_null(std::string_view& key) {
   const bool is_null = key.starts_with(kNullKey);
@@ -37,6 +44,10 @@ inline std::int64_t take_key_number(std::string_view& key) {
   std::array<char, sizeof(std::int64_t)> bytes{};
   key.remove_prefix(key.copy(bytes.data(), bytes.size()));
   return std::byteswap(std::bit_cast<std::int64_t>(bytes)) ^ INT64_MIN;
+}
+
+inline void skip_descending_key_text(std::string_view& key) {
+  key.remove_prefix(std::min(key.size(), key.find('\xff') + 1));
 }
 
 inline void take_key_text(std::string_view& key, std::string& out) {

@@ -2,13 +2,74 @@
 
 #include <optional>
 
+#include "base/level.h"
 #include "query/run/term.h"
 #include "tallyhost/abi/messages.h"
 
 namespace th::query {
 
+inline constexpr Level kPartitionLevel = 3;
+
 // What the values of a term come to in a group. Nulls are left out.
 enum class Fold : std::uint8_t { count, sum, min, max };
+
+struct SortKey {
+  std::uint32_t column = 0;
+  bool descending = false;
+  bool nulls_first = false;
+  // It is the quotient of the next two columns, and sorts by its exact value, as hosts rank it. By its float, a LIMIT
+  // would change which group is first.
+  bool is_quotient = false;
+
+  bool operator==(const SortKey&) const = default;
+};
+
+// The rows round a row that a window function looks at.
+struct Frame {
+  bool by_rows = false;  // Otherwise by the value of the sort key, and zero is all of the row's peers.
+  // From the row, negative before it. Nothing is unbounded.
+  std::optional<std::int64_t> start;
+  std::optional<std::int64_t> end;
+
+  bool operator==(const Frame&) const = default;
+};
+
+enum class WindowFunction : std::uint8_t {
+  row_number,
+  rank,
+  dense_rank,
+  ntile,      // Of `number` tiles.
+  nth_value,  // Of the frame, counted from 1. Zero is the last.
+  fold,       // Of the frame.
+};
+
+// Appends a column for each call. Rows keep their order, which also breaks ties in the window.
+struct WindowPlan {
+  struct Call {
+    WindowFunction function = WindowFunction::row_number;
+    Fold fold = Fold::count;
+    std::uint32_t column = 0;
+    std::int64_t number = 0;
+    Frame frame;
+
+    bool operator==(const Call&) const = default;
+  };
+
+  std::vector<std::uint32_t> partitions;
+  std::vector<SortKey> sorts;
+  std::vector<Call> calls;
+
+  bool operator==(const WindowPlan&) const = default;
+};
+
+// Makes a column of each output, from the rows for which `where` is true. The inputs of its terms are columns.
+struct ComputePlan {
+  std::vector<Term> terms;
+  std::optional<TermId> where;
+  std::vector<TermId> outputs;
+
+  bool operator==(const ComputePlan&) const = default;
+};
 
 // What hosts do with each row: a `row` function as data. It is the job's arguments, so it is stored with the recipes of
 // slices. It has no filter that a scan applies, so queries that differ only in those share their slices.
@@ -28,37 +89,26 @@ struct RowPlan {
     std::vector<Measure> measures;
   };
 
+  // What a host can do only with whole partitions. Such a plan is a `key` function, whose partials are never reused.
+  struct ByPartition {
+    bool is_set = false;
+    std::vector<std::uint32_t> counted_once;  // Measures that count the distinct values of the partition key.
+    std::uint32_t best_rows = 0;              // If set, only so many rows matter: the highest in the first measure.
+    std::vector<std::uint32_t> descending;    // Keys that are texts and sort the other way. They cannot be read back.
+    // Unless there are no `windows`, the rows of each partition key go through these first, and what comes out are the
+    // inputs of the terms. The partition key is the first column.
+    ComputePlan before_windows;
+    std::vector<WindowPlan> windows;
+
+    bool operator==(const ByPartition&) const = default;
+  };
+
   std::string table;
   std::vector<abi::ColumnUse> columns;  // The inputs of the terms.
   std::vector<Term> terms;
   std::optional<TermId> where;
   std::vector<Tally> tallies;
-};
-
-// What the coordinator does with the groups. The inputs of its terms are the keys, and then the aggregates.
-struct GroupPlan {
-  struct Aggregate {
-    Fold fold = Fold::count;
-    std::uint32_t tally = 0;
-    std::uint32_t measure = 0;  // Only in the first tally.
-  };
-  struct Sort {
-    TermId term = 0;
-    bool descending = false;
-    bool nulls_first = false;
-  };
-  struct Output {
-    std::string name;
-    TermId term = 0;
-  };
-
-  std::vector<Aggregate> aggregates;
-  std::vector<Term> terms;
-  std::optional<TermId> having;
-  std::vector<Sort> sorts;  // Ties go by the keys.
-  std::vector<Output> outputs;
-  std::uint64_t offset = 0;
-  std::uint64_t limit = UINT64_MAX;
+  Since<kPartitionLevel, ByPartition> by_partition;
 };
 
 inline Type type_of(abi::ColumnType type, std::uint8_t scale) {

@@ -1,10 +1,16 @@
 #include "query/run/row_stage.h"
 
+#include <map>
 #include <numeric>
+#include <queue>
+#include <ranges>
 
+#include "base/contains.h"
 #include "base/memory_account.h"
 #include "query/run/evaluator.h"
+#include "query/run/first_pairs.h"
 #include "query/run/keys.h"
+#include "query/run/windowed_rows.h"
 #include "tallyhost/abi/real_sum.h"
 
 namespace th::query {
@@ -31,6 +37,24 @@ bool is_real_sum(const RowPlan& plan, RowPlan::Measure measure) {
   return measure.fold == Fold::sum && plan.terms[measure.term].type.is_float();
 }
 
+abi::KeyKind key_kind_of(const RowPlan& plan, const RowPlan::Tally& tally) {
+  const bool by_bytes = tally.composite || (!tally.keys.empty() && plan.terms[tally.keys[0]].type.kind == Kind::text);
+  return by_bytes ? abi::KeyKind::bytes : abi::KeyKind::integer;
+}
+
+// In which the inputs of the terms arrive.
+std::vector<abi::ColumnType> cell_types(const RowPlan& plan) {
+  using enum abi::ColumnType;
+  std::vector<abi::ColumnType> types;
+  if (plan.by_partition->windows.empty()) {
+    std::ranges::transform(plan.columns, std::back_inserter(types), &abi::ColumnUse::type);
+    return types;
+  }
+  for (const Type type : input_types(plan).value_or(std::vector<Type>()))
+    types.push_back(type.kind == Kind::text ? string : type.is_float() ? float64 : int64);
+  return types;
+}
+
 // Arrays that last for one batch, and whose memory is used again for the next.
 template <class T>
 class Arrays {
@@ -54,8 +78,9 @@ class RowRun {
         budget_(allowance.budget),
         meter_(allowance),
         evaluator_(plan.terms, meter_),
-        cells_(plan.columns.size()),
-        inputs_(plan.columns.size()) {
+        types_(cell_types(plan)),
+        cells_(types_.size()),
+        inputs_(types_.size()) {
     // A real has two limbs, and a column of Emitted has room for one a row.
     if (std::ranges::any_of(plan.tallies[0].measures, [&](auto each) { return is_real_sum(plan, each); }))
       batch_rows_ /= 2;
@@ -67,10 +92,10 @@ class RowRun {
     TH_TRY(hold(0));
     while (TH_TRY(source.next_partition())) {
       meter_.restart_cpu_limit();
+      counted_.clear();
       std::uint64_t partition_rows = 0;
       while (const std::uint32_t rows = TH_TRY(source.next_columns(0, cells_))) {
-        if ((partition_rows += rows) > budget_.rows)
-          return fail(Code::budget, "rows", "more than {} rows of one partition match", budget_.rows);
+        if ((partition_rows += rows) > budget_.rows) return too_many_rows(budget_);
         for (std::uint32_t first = 0; first < rows; first += batch_rows_)
           TH_TRY(run_batch(first, std::min(rows - first, batch_rows_)));
       }
@@ -80,7 +105,8 @@ class RowRun {
 
  private:
   Result<> hold(std::uint64_t key_bytes) {
-    const std::uint64_t size_bytes = arrays_bytes_ + key_bytes;
+    std::uint64_t size_bytes = arrays_bytes_ + key_bytes + best_scores_.size() * sizeof(std::int64_t);
+    for (const auto& [measure, pairs] : counted_) size_bytes += pairs.size_bytes();
     if (size_bytes > budget_.memory_bytes)
       return fail(Code::budget, "memory", "the query needs more than its {} bytes of memory", budget_.memory_bytes);
     return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
@@ -96,6 +122,7 @@ class RowRun {
     TH_TRY(evaluator_.run(inputs_, rows, dictionaries_));
     Places selected = std::span(kEveryPlace).first(rows);
     if (plan_.where) selected = TH_TRY(keep(selected, evaluator_[*plan_.where], /*only_true=*/true));
+    if (plan_.by_partition->best_rows != 0) selected = TH_TRY(keep_best(selected));
     if (selected.empty()) return {};
     made_keys_.clear();
     made_keys_.append(kNullKey);
@@ -110,6 +137,7 @@ class RowRun {
       }
     }
     dictionaries_.add(made_keys_);
+    for (const std::uint32_t measure : plan_.by_partition->counted_once) TH_TRY(count_once(measure, selected));
     TH_TRY(meter_.spend(rows * (keys_.size() + measures_.size()) * kUnitsOfAnEmit));
     return sink_.add({keys_, measures_, dictionaries_.texts()});
   }
@@ -122,7 +150,7 @@ class RowRun {
       for (std::size_t at = 0; at < cells_.size(); ++at) {
         const CellColumn& cells = cells_[at];
         if ((cells.edition != 0) != lent) continue;
-        inputs_[at] = {widen(cells, plan_.columns[at].type, first, rows),
+        inputs_[at] = {widen(cells, types_[at], first, rows),
                        cells.nulls != nullptr ? cells.nulls + first : kNoFlags.data()};
       }
     }
@@ -167,6 +195,41 @@ class RowRun {
     return Places(kept, count);
   }
 
+  // Leaves out rows that enough others have beaten, before their keys are made.
+  Result<Places> keep_best(Places rows) {
+    const TermId id = plan_.tallies[0].measures[0].term;
+    const Column scores = evaluator_[id];
+    std::uint16_t* const kept = places_.take();
+    std::size_t count = 0;
+    // The later rows of a scan are the likelier to win.
+    for (const std::uint16_t row : rows | std::views::reverse) {
+      if ((scores.flags[row] & kOverflow) != 0) return overflow();
+      const std::int64_t score = comparable(scores.values[row], plan_.terms[id].type);
+      const bool is_full = best_scores_.size() == plan_.by_partition->best_rows;
+      if (is_full && (scores.flags[row] != 0 || score < best_scores_.top())) continue;
+      kept[rows.size() - ++count] = row;
+      if (scores.flags[row] != 0 || (is_full && score == best_scores_.top())) continue;
+      if (is_full) best_scores_.pop();
+      best_scores_.push(score);
+    }
+    return Places(kept + rows.size() - count, count);
+  }
+
+  // Turns the ones of a count into zeros for the values that their group has had in this partition.
+  Result<> count_once(std::uint32_t measure, Places rows) {
+    const RowPlan::Tally& tally = plan_.tallies[0];
+    const TermId id = tally.measures[measure].term;
+    const abi::KeyKind kind = plan_.terms[id].type.kind == Kind::text ? abi::KeyKind::bytes : abi::KeyKind::integer;
+    const Places valued = TH_TRY(keep(rows, evaluator_[id], /*only_true=*/false));
+    if (valued.empty()) return {};
+    std::int64_t* const firsts = numbers_.take();
+    counted_.try_emplace(measure, key_kind_of(plan_, tally), kind)
+        .first->second.mark(keys_[0], measures_[measure].entries, gather(id, valued),
+                            std::span(kEveryPlace).first(valued.size()), dictionaries_.texts(), firsts);
+    measures_[measure].values = {firsts, valued.size()};
+    return hold(0);
+  }
+
   std::span<const std::int64_t> gather(TermId id, Places rows) {
     const std::int64_t* const values = evaluator_[id].values;
     const Type type = plan_.terms[id].type;
@@ -193,14 +256,17 @@ class RowRun {
     std::string& bytes = made_keys_.bytes();
     for (std::size_t at = 0; const std::uint16_t row : rows) {
       const std::size_t start = bytes.size();
-      for (const TermId id : tally.keys) {
+      for (const TermId& id : tally.keys) {
         const Term& term = plan_.terms[id];
         const std::uint8_t flags = evaluator_[id].flags[row];
         const std::int64_t value = comparable(evaluator_[id].values[row], term.type);
         if ((flags & kOverflow) != 0) return overflow();
         if (term.nullable) bytes += flags != 0 ? kNullKey[0] : '\0';
         if (flags != 0) continue;
-        term.type.kind == Kind::text ? append_key_text(bytes, texts[value]) : append_key_number(bytes, value);
+        term.type.kind != Kind::text ? append_key_number(bytes, value)
+        : contains(plan_.by_partition->descending, static_cast<std::uint32_t>(&id - tally.keys.data()))
+            ? append_descending_key_text(bytes, texts[value])
+            : append_key_text(bytes, texts[value]);
       }
       out[at++] = texts.size() + made_keys_.end_text();
       if (bytes.capacity() > kUnleasedBytes) TH_TRY(hold(bytes.capacity()));
@@ -249,7 +315,10 @@ class RowRun {
   std::uint32_t batch_rows_ = abi::kChunkRows;
   std::uint64_t arrays_bytes_ = 0;
   MemoryAccount::Lease lease_;
+  const std::vector<abi::ColumnType> types_;
   std::vector<CellColumn> cells_;
+  std::priority_queue<std::int64_t, std::vector<std::int64_t>, std::greater<>> best_scores_;
+  std::map<std::uint32_t, FirstPairs> counted_;  // By measure, of the current partition.
 
   // Of the current batch.
   std::vector<Column> inputs_;
@@ -263,8 +332,7 @@ class RowRun {
 };
 
 bool is_sound(const RowPlan& plan) {
-  std::vector<Type> inputs;
-  for (const abi::ColumnUse& column : plan.columns) inputs.push_back(type_of(column.type, column.scale));
+  const std::optional<std::vector<Type>> inputs = input_types(plan);
   const auto is_term = [&](TermId id) { return id < plan.terms.size(); };
   const auto is_tally = [&](const RowPlan::Tally& tally) {
     const bool may_be_scalar = &tally == plan.tallies.data() && !tally.composite && tally.ranking == abi::Ranking::none;
@@ -274,19 +342,27 @@ bool is_sound(const RowPlan& plan) {
            std::ranges::all_of(tally.measures, is_term, &RowPlan::Measure::term) &&
            (&tally == plan.tallies.data() || (tally.measures.size() == 1 && tally.measures[0].fold == Fold::count));
   };
-  return are_sound(plan.terms, inputs) && (!plan.where || is_term(*plan.where)) && !plan.tallies.empty() &&
-         plan.tallies.size() <= abi::kMaxTallies && std::ranges::all_of(plan.tallies, is_tally);
+  const auto is_count = [&](std::uint32_t at) {
+    return at < plan.tallies[0].measures.size() && plan.tallies[0].measures[at].fold == Fold::count;
+  };
+  return inputs && are_sound(plan.terms, *inputs) && (!plan.where || is_term(*plan.where)) && !plan.tallies.empty() &&
+         plan.tallies.size() <= abi::kMaxTallies && std::ranges::all_of(plan.tallies, is_tally) &&
+         std::ranges::all_of(plan.by_partition->counted_once, is_count) &&
+         (plan.by_partition->is_set || plan.by_partition.is_left_out());
 }
 
 }  // namespace
 
 Result<abi::Stage> describe(const RowPlan& plan) {
   if (!is_sound(plan)) return fail(Code::failed, "bad_plan", "the plan of a query is malformed");
-  abi::Stage stage{.name = "query", .inputs = {{plan.table, plan.columns}}, .shape = abi::Shape::row, .functions = {0}};
+  const bool by_key = !plan.by_partition->windows.empty();
+  abi::Stage stage{.name = "query",
+                   .inputs = {{.table = plan.table, .columns = plan.columns, .grouped = by_key, .keys_ascend = by_key}},
+                   .shape = plan.by_partition->is_set ? abi::Shape::key : abi::Shape::row,
+                   .functions = {0}};
   for (const RowPlan::Tally& tally : plan.tallies) {
-    const bool by_bytes = tally.composite || (!tally.keys.empty() && plan.terms[tally.keys[0]].type.kind == Kind::text);
-    abi::TallyLayout layout{stage.tallies.empty() ? "groups" : "distinct",
-                            by_bytes ? abi::KeyKind::bytes : abi::KeyKind::integer, tally.ranking, tally.keys.empty()};
+    abi::TallyLayout layout{stage.tallies.empty() ? "groups" : "distinct", key_kind_of(plan, tally), tally.ranking,
+                            tally.keys.empty()};
     for (const RowPlan::Measure measure : tally.measures) {
       const abi::Merge merge = measure.fold == Fold::min   ? abi::Merge::min
                                : measure.fold == Fold::max ? abi::Merge::max
@@ -299,7 +375,8 @@ Result<abi::Stage> describe(const RowPlan& plan) {
 }
 
 Result<> run_rows(const RowPlan& plan, ColumnSource& source, EmitSink& sink, const Allowance& allowance) {
-  return RowRun(plan, sink, allowance).run(source);
+  if (plan.by_partition->windows.empty()) return RowRun(plan, sink, allowance).run(source);
+  return RowRun(plan, sink, allowance).run(*windowed_rows(plan, source, allowance));
 }
 
 }  // namespace th::query

@@ -70,7 +70,7 @@ inline double real_of(Int128 value) {
 // Unless it says otherwise, an operation is null if one of its arguments is.
 enum class Op : std::uint8_t {
   // Without arguments.
-  input,      // The one numbered `low`.
+  input,      // The one numbered `low`. While a query is planned, a window or a subquery has those that it rests on.
   aggregate,  // Likewise, with `high` 1 if it is never zero. Only while a query is planned.
   constant,   // `low`, or its one text.
   null,

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <simdjson.h>
 
@@ -14,6 +15,7 @@ namespace th::query {
 namespace {
 
 constexpr std::size_t kMostParsedNameBytes = 63;
+constexpr std::size_t kMostGivenBytes = 8 << 20;
 
 // Every name that the parser sees as it was written is shorter.
 std::string stand_in(std::size_t number) { return fmt::format("{:0{}}", number, kMostParsedNameBytes); }
@@ -95,17 +97,27 @@ std::optional<Literal> take_literal(std::string_view& rest) {
   return literal;
 }
 
+bool is_given(std::string_view text) { return text.size() > 1 && text[0] == '$' && is_digit(text[1]); }
+
+std::span<const Literal> literals_in(const Parameter& given) {
+  if (const auto* const list = std::get_if<std::vector<Literal>>(&given)) return *list;
+  const auto* const one = std::get_if<Literal>(&given);
+  return {one, one != nullptr ? 1U : 0U};
+}
+
 }  // namespace
 
-Result<Lifted> Lifted::from(std::string_view sql) {
+Result<Lifted> Lifted::from(std::string_view sql, std::span<const Parameter> given) {
   if (!simdjson::validate_utf8(sql)) return bad_sql("it is not UTF-8");
   Lifted lifted;
+  lifted.given_ = given;
   while (!sql.empty()) {
     TH_TRY(lifted.take_token(sql));
     if (lifted.shape_.size() > kMostShapeBytes)
       return bad_sql("it is too long: without its constants, it may have {} bytes", kMostShapeBytes);
   }
   if (lifted.shape_.contains('\0')) return bad_sql("it has a zero byte outside a string");
+  lifted.given_ = {};
   return lifted;
 }
 
@@ -161,8 +173,10 @@ Result<> Lifted::take_token(std::string_view& rest) {
   } else if (rest[0] == '"') {
     if (quoted_size(rest) == 0) return bad_sql("a name in double quotes does not close");
     TH_TRY(add_name(take(rest, quoted_size(rest))));
+  } else if (is_given(rest)) {
+    TH_TRY(take_given(rest));
   } else if (rest[0] == '$' || rest[0] == '?') {
-    return unsupported(fmt::format("a parameter or a quote with {}", rest[0]));
+    return unsupported(fmt::format("a {} that is not a parameter such as $1", rest[0]));
   } else if (is_in_word(rest[0])) {
     const std::string_view word = take(rest, end_of_run(rest, 0, is_in_word));
     follows_in_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "in");
@@ -174,12 +188,41 @@ Result<> Lifted::take_token(std::string_view& rest) {
   return {};
 }
 
+Result<const Parameter*> Lifted::find_given(std::string_view& rest) {
+  const std::string_view name = take(rest, end_of_run(rest, 1, is_digit));
+  std::size_t number = 0;
+  if (!absl::SimpleAtoi({name.data() + 1, name.size() - 1}, &number) || number == 0 || number > given_.size())
+    return bad_sql("the parameter {} has no value, as \"params\" has {}", quoted_text(name), given_.size());
+  for (const Literal& literal : literals_in(given_[number - 1])) given_bytes_ += literal.text.size() + 8;
+  if (given_bytes_ > kMostGivenBytes) return bad_sql("it is too long, with its parameters written out");
+  return &given_[number - 1];
+}
+
+Result<> Lifted::take_given(std::string_view& rest) {
+  const Parameter& given = *TH_TRY(find_given(rest));
+  if (std::holds_alternative<std::monostate>(given)) {
+    shape_ += " null ";
+  } else if (const bool* const truth = std::get_if<bool>(&given)) {
+    shape_ += *truth ? " true " : " false ";
+  } else {
+    std::ranges::copy(literals_in(given), std::back_inserter(literals_));
+    end_parameter();
+  }
+  return {};
+}
+
+std::optional<Literal> Lifted::take_item(std::string_view& rest) {
+  if (!is_given(rest)) return take_literal(rest);
+  const auto* const literal = std::get_if<Literal>(find_given(rest).value_or(nullptr));
+  return literal != nullptr ? std::optional(*literal) : std::nullopt;
+}
+
 // If only literals follow up to the closing bracket, it takes them and that.
 bool Lifted::take_list(std::string_view& rest) {
   std::string_view ahead = rest;
   for (bool has_more = true; has_more;) {
     const bool is_negative = takes(ahead, '-');
-    std::optional<Literal> literal = take_literal(ahead);
+    std::optional<Literal> literal = is_negative ? take_literal(ahead) : take_item(ahead);
     if (!literal || (is_negative && literal->is_text)) break;
     if (is_negative) literal->text.insert(0, 1, '-');
     literals_.push_back(*std::move(literal));

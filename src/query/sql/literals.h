@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <span>
+#include <variant>
 #include <vector>
 
 #include "base/result.h"
@@ -13,6 +14,9 @@ struct Literal {
   std::string text;  // A string's content, or a number as it was written.
 };
 
+// What $1 stands for: null, a boolean, a literal, or the list of `= ANY($1)`.
+using Parameter = std::variant<std::monostate, bool, Literal, std::vector<Literal>>;
+
 // A statement with its constants taken out, and its comments dropped. `a > 5 and b in (1, -2)` has the shape
 // `a > $1 and b in ( $2 )`, and its second parameter stands for two literals.
 //
@@ -22,20 +26,23 @@ class Lifted {
  public:
   static constexpr std::size_t kMostShapeBytes = 8192;
 
-  // Safe on any bytes.
-  static Result<Lifted> from(std::string_view sql);
+  // Each $1 becomes the constant that it stands for. Safe on any bytes.
+  static Result<Lifted> from(std::string_view sql, std::span<const Parameter> given = {});
 
   const std::string& shape() const { return shape_; }
   // The parser cuts names to 63 bytes, so it gets the shape with a stand-in for each name of that size or more.
   std::string shape_with_stand_ins() const;
   // The name that a string of the parser's stands for, if it is a stand-in.
   std::optional<std::string> name_behind(std::string_view parsed) const;
-  // Parameters count from 1. It has at least one literal, unless there is no such parameter.
+  // Parameters count from 1.
   std::span<const Literal> literals_of(std::uint32_t parameter) const;
 
  private:
   Result<> take_token(std::string_view& rest);
   bool take_list(std::string_view& rest);
+  Result<> take_given(std::string_view& rest);
+  Result<const Parameter*> find_given(std::string_view& rest);
+  std::optional<Literal> take_item(std::string_view& rest);
   void end_parameter();
   Result<> add_name(std::string_view written);
 
@@ -44,6 +51,8 @@ class Lifted {
     std::size_t size = 0;
   };
 
+  std::span<const Parameter> given_;  // Only within from().
+  std::size_t given_bytes_ = 0;       // Of all their uses.
   std::string shape_;
   std::vector<LongName> long_names_;
   std::vector<Literal> literals_;

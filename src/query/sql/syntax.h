@@ -7,6 +7,9 @@
 
 namespace th::query {
 
+struct Over;
+struct Select;
+
 // An expression as it was written.
 struct Syntax {
   enum class Kind : std::uint8_t {
@@ -27,6 +30,10 @@ struct Syntax {
     is_distinct,
     choice,     // Pairs of a condition and a result, and last the ELSE.
     choice_by,  // The same after a subject, with values in the place of conditions.
+    star,       // All columns, or those of `owner`.
+    scalar,     // The one value of `select`.
+    exists,     // Whether `select` has a row.
+    in_select,  // Whether `args` are a row of `select`.
   };
 
   Kind kind = Kind::word;
@@ -36,38 +43,79 @@ struct Syntax {
   std::uint32_t number = 0;
   bool distinct = false;
   bool filtered = false;
+  std::shared_ptr<const Over> over;  // Of a window function.
+  std::shared_ptr<const Select> select;
 };
 
+struct SortClause {
+  Syntax value;
+  bool descending = false;
+  bool nulls_first = false;
+};
+
+struct Over {
+  // One end of a frame. Without an offset it is the current row, unless it is unbounded.
+  struct Edge {
+    bool is_unbounded = false;
+    bool precedes = false;
+    std::optional<Syntax> offset;
+  };
+
+  std::vector<Syntax> partitions;
+  std::vector<SortClause> sorts;
+  bool by_rows = false;  // Or by RANGE.
+  Edge start;
+  Edge end;
+};
+
+struct TableName {
+  std::string schema;  // Empty for `public`.
+  std::string name;
+};
+
+// One table of FROM, and how it is joined to those before it. A name from WITH has been replaced by its SELECT.
+struct From {
+  enum class Join : std::uint8_t { comma, inner, left };
+
+  TableName table;
+  std::vector<std::shared_ptr<const Select>> selects;  // In the place of a table. Several are a UNION ALL.
+  std::string alias;
+  std::vector<std::string> column_names;
+  Join join = Join::comma;
+  std::optional<Syntax> on;
+  std::vector<std::string> using_names;
+};
+
+// A UNION or VALUES is a SELECT * from its branches.
 struct Select {
   struct Item {
     Syntax value;
     std::string alias;
   };
-  struct Sort {
-    Syntax value;
-    bool descending = false;
-    bool nulls_first = false;
-  };
 
   bool distinct = false;
   std::vector<Item> items;
-  std::string table;
-  std::string table_alias;
+  std::vector<From> from;
   std::optional<Syntax> where;
   std::vector<Syntax> groups;
   std::optional<Syntax> having;
-  std::vector<Sort> sorts;
+  std::vector<SortClause> sorts;
   std::optional<Syntax> limit;
   std::optional<Syntax> offset;
 };
 
 struct Statement {
+  struct Parsed {
+    std::shared_ptr<const Select> select;
+    std::vector<TableName> tables;  // All that it names, at any depth.
+  };
+
   Lifted text;
-  std::shared_ptr<const Select> select;
+  std::shared_ptr<const Parsed> parsed;
 };
 
-// Reads one SELECT with PostgreSQL's grammar. What a Select cannot hold is refused by name, and no expression is more
-// than 64 deep. Safe on any bytes, and from any thread.
-Result<Statement> parse(std::string_view sql);
+// Reads one SELECT with PostgreSQL's grammar. What a Select cannot hold is refused by name, and expressions and selects
+// are no more than 64 deep, but for those of WITH. Safe on any bytes, and from any thread.
+Result<Statement> parse(std::string_view sql, std::span<const Parameter> parameters = {});
 
 }  // namespace th::query

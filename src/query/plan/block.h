@@ -1,0 +1,72 @@
+#pragma once
+
+#include "query/plan/aggregates.h"
+#include "query/plan/context.h"
+
+namespace th::query {
+
+struct Block;
+
+// One of the things that a SELECT joins: a table, rows in memory, or the rows of other selects.
+struct Source {
+  Owner owner = 0;
+  Table table;
+  std::vector<Block> branches;
+  // Its inputs by position. Those of a table become terms only once they are used.
+  std::vector<Term> columns;
+  bool is_left = false;  // It is on the right of a LEFT JOIN, whose condition is `on`.
+  std::vector<TermId> on;
+  // If its hosts compute windows, these are among its columns, and see the rows that pass `before_windows`.
+  bool has_windows = false;
+  std::vector<TermId> before_windows;
+
+  bool is_stored() const { return table.schema != nullptr; }
+  // One row without columns, as for a SELECT without FROM.
+  bool is_unit() const { return columns.empty(); }
+};
+
+// One SELECT whose names have become terms, with the nested ones that could be flattened into it. Its parts apply in
+// this order. The condition of an inner join is among those of `where`.
+struct Block {
+  struct Aggregated {
+    Aggregate aggregate;
+    TermId result = 0;
+  };
+  struct Output {
+    std::string name;
+    TermId term = 0;
+  };
+
+  std::vector<Source> sources;  // The first is not on the right of a LEFT JOIN.
+  std::vector<TermId> where;
+  bool is_grouped = false;  // Then what follows rests on a column only through a key or an aggregate.
+  std::vector<TermId> keys;
+  std::vector<Aggregated> aggregates;
+  std::vector<TermId> having;
+  bool has_windows = false;
+  std::vector<Output> outputs;
+  bool distinct = false;
+  std::vector<SortTerm> sorts;
+  std::uint64_t offset = 0;
+  std::uint64_t limit = UINT64_MAX;
+
+  bool is_limited() const { return offset != 0 || limit != UINT64_MAX; }
+  // How many of its sorted rows matter.
+  std::uint64_t end() const { return offset + std::min(limit, UINT64_MAX - offset); }
+  // Whether a condition on its outputs could as well be one of its own.
+  bool takes_conditions() const { return !has_windows && !is_limited(); }
+  void add_condition(TermId condition) { (is_grouped ? having : where).push_back(condition); }
+
+  std::vector<TermId> output_terms() const {
+    std::vector<TermId> terms;
+    for (const Output& output : outputs) terms.push_back(output.term);
+    return terms;
+  }
+  std::vector<TermId> sort_terms() const {
+    std::vector<TermId> terms;
+    for (const SortTerm& sort : sorts) terms.push_back(sort.term);
+    return terms;
+  }
+};
+
+}  // namespace th::query

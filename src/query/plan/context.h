@@ -1,0 +1,143 @@
+#pragma once
+
+#include <bitset>
+#include <set>
+
+#include "query/plan/terms.h"
+#include "query/run/tree.h"
+#include "query/sql/syntax.h"
+#include "rows/column/schema.h"
+
+namespace th::query {
+
+// What gives a statement's terms their inputs: a table in FROM, a subquery, or the groups or windows of a SELECT. They
+// are numbered as they are met, so those of a subquery are above those round it.
+using Owner = std::uint32_t;
+using Owners = std::bitset<256>;
+
+inline constexpr TermId kNoTerm = UINT32_MAX;
+
+// A tree, and the term that each of its columns holds, or kNoTerm.
+struct Flow {
+  Tree tree;
+  std::vector<TermId> columns;
+};
+
+struct SortTerm {
+  TermId term = 0;
+  bool descending = false;
+  bool nulls_first = false;
+
+  bool operator==(const SortTerm&) const = default;
+};
+
+// A subquery that is joined to whichever rows need its value.
+struct Lookup {
+  JoinKind kind = JoinKind::first;
+  Flow rows;
+  std::vector<TermId> on;
+  TermId result = 0;  // Of a joined row.
+};
+
+struct WindowTerm {
+  Owner select = 0;
+  std::vector<TermId> partitions;
+  std::vector<SortTerm> sorts;
+  WindowPlan::Call call;  // But for its column.
+  std::optional<TermId> value;
+
+  bool operator==(const WindowTerm&) const = default;
+};
+
+// Rows that the coordinator has, and that a statement can name like a table.
+struct MemoryTable {
+  std::vector<std::string> names;
+  Relation rows;
+};
+
+// Either of the two. What it points to outlives the planning.
+struct Table {
+  std::string name;
+  const Schema* schema = nullptr;
+  const MemoryTable* memory = nullptr;
+};
+
+// What a plan depends on beside the statement.
+class Surroundings {
+ public:
+  virtual ~Surroundings() = default;
+  virtual Result<Table> find_table(const TableName& name) const = 0;
+  // The tree's rows, for a plan that goes by them. Null if they are not known yet. The plan is then made as if there
+  // were none, which describes the statement, and must be made again before it is run.
+  virtual const Relation* rows_of(const Tree& tree) = 0;
+};
+
+// The terms of a whole statement, and what their inputs stand for. One thread.
+class Context {
+ public:
+  struct Input {
+    Owner owner = 0;
+    const Column* stored = nullptr;  // If it is read from a table.
+    const Column* origin = nullptr;  // If it has only values of that column.
+    int bits = 128;                  // That its values fit, if they are integers.
+  };
+
+  Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level)
+      : text(text), surroundings(surroundings), now_us(now_us), level(level), terms(level) {}
+
+  Result<Owner> new_owner();
+  Owner next_owner() const { return owners_; }
+  // Gives the term its number. It is an Op::input or an Op::aggregate, and not yet among the terms.
+  Term numbered(Term term, Input input);
+  Result<TermId> add_input(Term term, Input input) { return terms.add(numbered(std::move(term), input)); }
+  // One that only planning uses.
+  Result<TermId> add_column(Type type) { return add_input({Op::input, type, /*nullable=*/true}, {}); }
+  // From now on it counts as a column of that owner.
+  void hand_over(TermId input, Owner owner);
+
+  // Empty, unless the term is an input or an aggregate.
+  Input input_of(TermId id) const;
+  // Of all that the term rests on.
+  Owners owners_of(TermId id);
+  // A bound for the values of an integer, with its sign.
+  int bits_of(TermId id);
+
+  // Calls `enter(id)` once for each term that the roots rest on, from the top, but not below one that gives false.
+  template <class Enter>
+  void walk(std::span<const TermId> roots, Enter enter) const {
+    std::vector<TermId> unread(roots.rbegin(), roots.rend());
+    for (std::bitset<kMostTerms> seen; !unread.empty();) {
+      const TermId id = unread.back();
+      unread.pop_back();
+      if (seen[id]) continue;
+      seen[id] = true;
+      if (enter(id)) unread.insert(unread.end(), terms[id].args.rbegin(), terms[id].args.rend());
+    }
+  }
+
+  // The term with others in the place of some, which have their types.
+  Result<TermId> rewrite(TermId id, std::map<TermId, TermId>& replaced);
+
+  // Bounds the work on a statement whose aliases, lists and names from WITH are written out.
+  Result<> visit(std::size_t cost);
+
+  const Lifted& text;
+  Surroundings& surroundings;
+  const std::int64_t now_us;
+  const Level level;
+  Terms terms;
+  std::map<TermId, Lookup> lookups;
+  std::map<TermId, WindowTerm> windows;
+  int depth = 0;
+
+ private:
+  Owner owners_ = 1;
+  std::vector<Input> inputs_;
+  std::vector<Owners> owners_by_term_;  // Of the first terms.
+  std::vector<int> bits_by_term_;
+  std::size_t visits_ = 0;
+};
+
+inline Owners only(Owner owner) { return Owners().set(owner); }
+
+}  // namespace th::query

@@ -1,0 +1,236 @@
+#include "query/plan/expressions.h"
+
+#include "base/contains.h"
+#include "query/plan/functions.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+using Form = Syntax::Kind;
+using Names = std::initializer_list<std::string_view>;
+
+constexpr std::size_t kVisitsOfANode = 50;
+
+}  // namespace
+
+Result<TermId> ExpressionBinder::bind(const Syntax& value, Place place) {
+  TH_TRY(context_.visit(kVisitsOfANode));
+  if (context_.depth >= kMostDepth)
+    return bad_sql("with its aliases written out, an expression may be {} deep", kMostDepth);
+  ++context_.depth;
+  Result<TermId> term = value.kind == Form::column     ? bind_name(value, place)
+                        : value.select                 ? bind_subquery(value, place)
+                        : value.kind == Form::in       ? bind_in(value, place)
+                        : value.kind == Form::function ? bind_function(value, place)
+                                                       : bind_other(value, place);
+  --context_.depth;
+  return term;
+}
+
+Result<std::vector<TermId>> ExpressionBinder::bind_all(std::span<const Syntax> values, Place place) {
+  std::vector<TermId> terms;
+  for (const Syntax& value : values) terms.push_back(TH_TRY(bind(value, place)));
+  return terms;
+}
+
+Result<TermId> ExpressionBinder::bind_in(const Syntax& value, Place place) {
+  TermId subject = TH_TRY(bind(value.args[0], place));
+  std::vector<Constant> items;
+  std::vector<TermId> others;
+  for (const Syntax& item : std::span(value.args).subspan(1)) {
+    for (const Literal& literal : context_.text.literals_of(item.kind == Form::literal ? item.number : 0)) {
+      TH_TRY(context_.visit(1 + literal.text.size() / 64));
+      items.push_back(TH_TRY(constant_of(literal)));
+    }
+    if (item.kind == Form::literal) continue;
+    const TermId term = TH_TRY(bind(item, place));
+    std::optional<Constant> constant = terms_.constant_at(term);
+    constant ? items.push_back(*std::move(constant)) : others.push_back(term);
+  }
+  if (items.empty() && others.empty()) return bind_word("false");
+  Kind kind = terms_.type(subject).kind;
+  for (const TermId other : others) kind = kind_for_quoted(kind, terms_.type(other).kind);
+  for (const Constant& item : items) kind = kind_for_quoted(kind, item.type.kind);
+  for (Constant& item : items) item = TH_TRY(read_as(std::move(item), kind));
+  subject = TH_TRY(terms_.reread(subject, kind));
+  TermId any = TH_TRY(terms_.listed(subject, std::move(items)));
+  for (const TermId other : others)
+    any = TH_TRY(terms_.join(Op::any, any, TH_TRY(terms_.compare("=", subject, other))));
+  return any;
+}
+
+// That of a literal, or of an exact number after a minus. It takes no term.
+std::optional<Constant> ExpressionBinder::spelled_constant(const Syntax& value) {
+  const bool negated = value.kind == Form::sign && value.name == "-" && value.args.size() == 1;
+  const Syntax& literal = negated ? value.args[0] : value;
+  if (literal.kind != Form::literal) return std::nullopt;
+  Result<Constant> constant = literal_at(literal);
+  if (!constant || (negated && constant->type.kind != Kind::exact)) return std::nullopt;
+  if (negated) constant->value = constant->value.transform(std::negate());
+  return *std::move(constant);
+}
+
+// In a long chain, `x = 1 or x = 2` becomes a list, and so does `x <> 1 and x <> 2`. Each comparison would take three
+// terms or four.
+Result<TermId> ExpressionBinder::bind_links(Op op, std::span<const Syntax> chain, Place place) {
+  if (chain.size() > Terms::kMostOddItems) return bind_as_lists(op, chain, place, Subjects::any);
+  return join(op, TH_TRY(bind_all(chain, place)));
+}
+
+Result<TermId> ExpressionBinder::bind_chain(Op op, std::span<const Syntax> chain, Place place) {
+  const TermId term = TH_TRY(bind_links(op, chain, place));
+  chain_lengths_.try_emplace(term, chain.size());
+  if (chain.size() <= Terms::kMostOddItems || !place.clause.empty() || is_part_of_key(term) || grouped(term))
+    return term;
+  // The parser drops the brackets of `(a or b) or c`, so the first links together may be a key.
+  std::size_t in_key = 0;
+  std::vector<TermId> links;
+  for (const TermId key : keys()) {
+    const auto length = chain_lengths_.find(key);
+    if (length == chain_lengths_.end() || length->second <= in_key || length->second >= chain.size()) continue;
+    if (bind_links(op, chain.first(length->second), place) != key) continue;
+    in_key = length->second;
+    links = {key};
+  }
+  // After GROUP BY x = 1, a group has a value for that comparison, but none for x.
+  return bind_as_lists(op, chain.subspan(in_key), place, Subjects::of_groups, std::move(links));
+}
+
+Result<TermId> ExpressionBinder::bind_as_lists(Op op, std::span<const Syntax> chain, Place place, Subjects subjects,
+                                               std::vector<TermId> links) {
+  const bool any = op == Op::any;
+  std::map<TermId, std::vector<std::vector<Constant>>> lists;  // By subject.
+  for (const Syntax& link : chain) {
+    const bool compares = link.kind == Form::sign && link.name == (any ? "=" : "<>") && link.args.size() == 2;
+    const std::size_t side = compares && spelled_constant(link.args[0]) ? 0 : 1;
+    std::optional<Constant> item = compares ? spelled_constant(link.args[side]) : std::nullopt;
+    const TermId subject = item ? TH_TRY(bind(link.args[1 - side], place)) : 0;
+    if (!item || terms_.constant_at(subject)) {
+      links.push_back(TH_TRY(bind(link, place)));
+      continue;
+    }
+    if (subjects == Subjects::of_groups && !grouped(subject)) {
+      links.push_back(TH_TRY(grouped(TH_TRY(bind(link, place)))));
+      continue;
+    }
+    auto& own = lists[subject];
+    if (own.empty() || own.back().size() == Terms::kMostOddItems) own.emplace_back();
+    own.back().push_back(*std::move(item));
+  }
+  for (auto& [subject, own] : lists) {
+    for (std::vector<Constant>& items : own) {
+      const TermId list = TH_TRY(terms_.listed(subject, std::move(items)));
+      links.push_back(any ? list : TH_TRY(terms_.negate(list)));
+    }
+  }
+  return join(op, links);
+}
+
+Result<TermId> ExpressionBinder::bind_function(const Syntax& call, Place place) {
+  if (call.over) return bind_window_call(call, place);
+  if (is_aggregate(call.name)) return bind_aggregate_call(call, place, OfNone::null);
+  if (call.name == "coalesce" && call.args.size() == 2 && call.args[0].kind == Form::function &&
+      call.args[0].name == "sum" && !call.args[0].over && call.args[1].kind == Form::literal) {
+    // Hosts can rank by a sum that is never null.
+    const Constant otherwise = TH_TRY(literal_at(call.args[1]));
+    if (otherwise.type == Type() && otherwise.value == 0) return bind_aggregate_call(call.args[0], place, OfNone::zero);
+  }
+  if (call.distinct || call.filtered) return unsupported("the aggregate " + call.name);
+  return call_function(terms_, call.name, TH_TRY(bind_all(call.args, place)), context_.now_us);
+}
+
+Result<Constant> ExpressionBinder::literal_at(const Syntax& value) {
+  const std::span<const Literal> literals = context_.text.literals_of(value.number);
+  if (literals.size() != 1) return bad_sql("a list can only follow a value and IN or = ANY");
+  TH_TRY(context_.visit(literals[0].text.size() / 64));
+  return constant_of(literals[0]);
+}
+
+Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
+  if (value.kind == Form::literal) return terms_.constant(TH_TRY(literal_at(value)));
+  if (value.kind == Form::star) return unsupported("* in that place");
+  if (value.kind == Form::word) return bind_word(value.name);
+  if (value.kind == Form::all || value.kind == Form::any)
+    return bind_chain(value.kind == Form::all ? Op::all : Op::any, value.args, place);
+  const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  switch (value.kind) {
+    case Form::cast:
+      return value.owner.empty() ? cast(terms_, value.name, args) : interval_of(args[0], value.owner);
+    case Form::sign:
+      return bind_sign(value.name, args);
+    case Form::negation:
+      return terms_.negate(args[0]);
+    case Form::between: {
+      const std::vector<TermId> read = TH_TRY(terms_.reread_together(args));
+      const TermId from = TH_TRY(terms_.compare(">=", read[0], read[1]));
+      return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", read[0], read[2])));
+    }
+    case Form::like:
+      return like(terms_, args[0], args[1]);
+    case Form::is_null:
+      return terms_.is_null(args[0]);
+    case Form::is_true:
+      return is_true(TH_TRY(terms_.condition(args[0], "IS TRUE")));
+    case Form::is_distinct:
+      return is_distinct(args[0], args[1]);
+    case Form::choice:
+      return choose(std::nullopt, args);
+    default:
+      return choose(args[0], std::span(args).subspan(1));
+  }
+}
+
+Result<TermId> ExpressionBinder::bind_word(const std::string& word) {
+  if (word == "null") return terms_.null();
+  if (word == "true" || word == "false") return terms_.constant({{Kind::boolean}, word == "true" ? 1 : 0});
+  return terms_.constant({{Kind::text}, 0, word});
+}
+
+Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::span<const TermId> args) {
+  if (args.size() == 1 && sign == "+") return terms_.number(args[0], sign);
+  if (args.size() == 1 && sign == "-") return terms_.opposite(args[0]);
+  if (args.size() == 2 && contains(Names{"+", "-", "*", "/", "%"}, sign))
+    return terms_.arithmetic(sign[0], args[0], args[1]);
+  if (args.size() == 2 && contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign))
+    return terms_.compare(sign, args[0], args[1]);
+  return unsupported("the operator " + sign);
+}
+
+// As in INTERVAL '7' DAY.
+Result<TermId> ExpressionBinder::interval_of(TermId count, const std::string& unit) {
+  const std::int64_t number =
+      TH_TRY(whole_number(terms_, TH_TRY(terms_.number(count, "INTERVAL")), INT32_MAX, "an interval"));
+  return terms_.constant(TH_TRY(read_as({{Kind::text}, 0, fmt::format("{} {}", number, unit)}, Kind::interval)));
+}
+
+Result<TermId> ExpressionBinder::join(Op op, std::span<const TermId> args) {
+  TermId joined = args[0];
+  for (const TermId arg : args.subspan(1)) joined = TH_TRY(terms_.join(op, joined, arg));
+  return joined;
+}
+
+Result<TermId> ExpressionBinder::is_true(TermId condition) {
+  return terms_.coalesce(condition, TH_TRY(bind_word("false")));
+}
+
+Result<TermId> ExpressionBinder::is_distinct(TermId a, TermId b) {
+  const TermId a_is_null = TH_TRY(terms_.is_null(a));
+  const TermId one_is_null = TH_TRY(terms_.compare("<>", a_is_null, TH_TRY(terms_.is_null(b))));
+  return terms_.coalesce(TH_TRY(terms_.compare("<>", a, b)), one_is_null);
+}
+
+Result<TermId> ExpressionBinder::choose(std::optional<TermId> subject, std::span<const TermId> args) {
+  std::vector<TermId> results;
+  for (std::size_t at = 1; at < args.size(); at += 2) results.push_back(args[at]);
+  results.push_back(args.back());
+  results = TH_TRY(terms_.reread_together(results));
+  TermId result = results.back();
+  for (std::size_t end = args.size() - 1; end > 0; end -= 2) {
+    const TermId condition = subject ? TH_TRY(terms_.compare("=", *subject, args[end - 2])) : args[end - 2];
+    result = TH_TRY(terms_.choose(condition, results[end / 2 - 1], result));
+  }
+  return result;
+}
+
+}  // namespace th::query

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "query/plan/aggregates.h"
+#include "query/plan/context.h"
+
+namespace th::query {
+
+// When a name that both a column and an alias have means the column.
+enum class ColumnWins : std::uint8_t { always, if_read_by_a_key, if_key };
+
+// Where an expression stands.
+struct Place {
+  std::string_view clause;  // Set where no aggregate may stand.
+  std::size_t aliases = 0;  // How many items it may name.
+  ColumnWins column_wins = ColumnWins::always;
+  std::string_view without_windows;  // Set where an aggregate may stand, but no window function.
+};
+
+// Turns the expressions of one SELECT into terms. What depends on its tables and groups is left to the subclass.
+class ExpressionBinder {
+ public:
+  explicit ExpressionBinder(Context& context) : context_(context), terms_(context.terms) {}
+  virtual ~ExpressionBinder() = default;
+
+  Result<TermId> bind(const Syntax& value, Place place);
+  Result<std::vector<TermId>> bind_all(std::span<const Syntax> values, Place place);
+
+ protected:
+  static constexpr int kMostDepth = 200;
+
+  virtual Result<TermId> bind_name(const Syntax& name, Place place) = 0;
+  virtual Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) = 0;
+  virtual Result<TermId> bind_window_call(const Syntax& call, Place place) = 0;
+  virtual Result<TermId> bind_subquery(const Syntax& value, Place place) = 0;
+  // An error unless each group has one value for the term.
+  virtual Result<TermId> grouped(TermId id) = 0;
+  virtual std::span<const TermId> keys() const = 0;
+  virtual bool is_part_of_key(TermId id) const = 0;
+
+  Context& context_;
+  Terms& terms_;
+
+ private:
+  enum class Subjects : std::uint8_t { any, of_groups };
+
+  Result<TermId> bind_in(const Syntax& value, Place place);
+  std::optional<Constant> spelled_constant(const Syntax& value);
+  Result<TermId> bind_links(Op op, std::span<const Syntax> chain, Place place);
+  Result<TermId> bind_chain(Op op, std::span<const Syntax> chain, Place place);
+  Result<TermId> bind_as_lists(Op op, std::span<const Syntax> chain, Place place, Subjects subjects,
+                               std::vector<TermId> links = {});
+  Result<TermId> bind_function(const Syntax& call, Place place);
+  Result<Constant> literal_at(const Syntax& value);
+  Result<TermId> bind_other(const Syntax& value, Place place);
+  Result<TermId> bind_word(const std::string& word);
+  Result<TermId> bind_sign(const std::string& sign, std::span<const TermId> args);
+  Result<TermId> interval_of(TermId count, const std::string& unit);
+  Result<TermId> join(Op op, std::span<const TermId> args);
+  Result<TermId> is_true(TermId condition);
+  Result<TermId> is_distinct(TermId a, TermId b);
+  Result<TermId> choose(std::optional<TermId> subject, std::span<const TermId> args);
+
+  std::map<TermId, std::size_t> chain_lengths_;  // As written, of each AND and OR.
+};
+
+}  // namespace th::query

@@ -1,0 +1,232 @@
+#include "query/plan/flow.h"
+
+#include <numeric>
+
+#include "base/contains.h"
+#include "base/ensure.h"
+#include "query/plan/filters.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+constexpr std::size_t kMostListedBytes = 1_MiB;
+constexpr std::uint64_t kMostNodes = 2048;
+
+// The inputs that the terms rest on and the flow lacks. It does not look below them.
+std::vector<TermId> missing_inputs(const Context& context, const Flow& flow, std::span<const TermId> wanted) {
+  std::vector<TermId> missing;
+  context.walk(wanted, [&](TermId id) {
+    if (contains(flow.columns, id)) return false;
+    const Op op = context.terms[id].op;
+    if (op == Op::input || op == Op::aggregate) missing.push_back(id);
+    return op != Op::input;
+  });
+  return missing;
+}
+
+// The flow has all that the terms rest on.
+Result<> push_compute(Context& context, Flow& flow, std::optional<TermId> where, std::span<const TermId> outputs) {
+  if (flow.tree->size > kMostNodes) return bad_sql("it is too long, with its subqueries written out");
+  TH_ENSURE(missing_inputs(context, flow, outputs).empty(), "a node has the columns that its outputs need");
+  ComputePlan plan;
+  std::map<TermId, TermId> copied = as_inputs(context.terms, flow.columns, plan.terms);
+  if (where) plan.where = context.terms.copy(*where, plan.terms, copied);
+  for (const TermId output : outputs) plan.outputs.push_back(context.terms.copy(output, plan.terms, copied));
+  flow.columns.assign(outputs.begin(), outputs.end());
+  push(flow, std::move(plan));
+  return {};
+}
+
+std::vector<TermId> named_columns(const Flow& flow) {
+  std::vector<TermId> named = flow.columns;
+  std::erase(named, kNoTerm);
+  return named;
+}
+
+Result<> attach_lookup(Context& context, Flow& flow, TermId id) {
+  const Lookup& lookup = context.lookups.at(id);
+  TH_TRY(attach(context, flow, std::vector(context.terms[id].args)));
+  std::vector<TermId> kept = named_columns(flow);
+  kept.push_back(lookup.result);
+  flow = TH_TRY(project(context, TH_TRY(join(context, lookup.kind, std::move(flow), lookup.rows, lookup.on)), kept));
+  flow.columns.back() = id;
+  return {};
+}
+
+Result<> attach_windows(Context& context, Flow& flow, std::span<const TermId> windows) {
+  for (const TermId window : windows) TH_TRY(attach(context, flow, std::vector(context.terms[window].args)));
+  std::vector<TermId> columns = named_columns(flow);
+  const std::size_t named = columns.size();
+  Windows planned = plan_windows(context, windows, columns);
+  TH_TRY(push_compute(context, flow, {}, columns));
+  // A quotient is computed again where it is used, as a column has only its float.
+  std::ranges::fill(std::span(flow.columns).subspan(named), kNoTerm);
+  for (WindowPlan& plan : planned.plans) push(flow, std::move(plan));
+  std::ranges::copy(planned.results, std::back_inserter(flow.columns));
+  return {};
+}
+
+// Each goes to the side that it rests on.
+Result<> attach_to_sides(Context& context, Flow& left, Flow& right, std::span<const TermId> on) {
+  for (const TermId id : missing_inputs(context, left, on)) {
+    if (!context.lookups.contains(id)) continue;
+    if (!provides(context, left, id) && !provides(context, right, id))
+      return unsupported("a subquery that names columns of both sides of a LEFT JOIN or of another subquery");
+    TH_TRY(attach(context, provides(context, left, id) ? left : right, {&id, 1}));
+  }
+  return {};
+}
+
+}  // namespace
+
+std::vector<std::uint32_t> places_from(std::uint32_t first, std::size_t count) {
+  std::vector<std::uint32_t> places(count);
+  std::iota(places.begin(), places.end(), first);
+  return places;
+}
+
+bool provides(const Context& context, const Flow& flow, TermId id) {
+  bool has_all = true;
+  context.walk({&id, 1}, [&](TermId part) {
+    if (contains(flow.columns, part)) return false;
+    const Op op = context.terms[part].op;
+    has_all &= (op != Op::input && op != Op::aggregate) || context.lookups.contains(part);
+    return has_all;
+  });
+  return has_all;
+}
+
+Result<> attach(Context& context, Flow& flow, std::span<const TermId> wanted) {
+  std::vector<TermId> windows;
+  for (const TermId id : missing_inputs(context, flow, wanted)) {
+    if (context.windows.contains(id)) {
+      windows.push_back(id);
+    } else if (context.lookups.contains(id) && !contains(flow.columns, id)) {
+      TH_TRY(attach_lookup(context, flow, id));
+    }
+  }
+  return windows.empty() ? Result<>() : attach_windows(context, flow, windows);
+}
+
+Result<std::uint32_t> append(Context& context, Flow& flow, std::span<const TermId> wanted) {
+  TH_TRY(attach(context, flow, wanted));
+  std::vector<TermId> columns = named_columns(flow);
+  const auto first = static_cast<std::uint32_t>(columns.size());
+  columns.insert(columns.end(), wanted.begin(), wanted.end());
+  TH_TRY(push_compute(context, flow, {}, columns));
+  std::ranges::fill(std::span(flow.columns).subspan(first), kNoTerm);
+  return first;
+}
+
+Result<Flow> project(Context& context, Flow flow, std::span<const TermId> wanted) {
+  TH_TRY(attach(context, flow, wanted));
+  if (!std::ranges::equal(flow.columns, wanted)) TH_TRY(push_compute(context, flow, {}, wanted));
+  return flow;
+}
+
+// Those without a lookup go first, so that it has fewer rows to join.
+Result<> filter(Context& context, Flow& flow, std::span<const TermId> conditions) {
+  std::array<std::vector<TermId>, 2> steps;
+  for (const TermId condition : conjuncts_of(context.terms, conditions, flow.columns))
+    steps[missing_inputs(context, flow, {&condition, 1}).empty() ? 0 : 1].push_back(condition);
+  for (const std::vector<TermId>& step : steps) {
+    if (step.empty()) continue;
+    TH_TRY(attach(context, flow, step));
+    TH_ENSURE(missing_inputs(context, flow, step).empty(), "a node has the columns that its condition needs");
+    TH_TRY(push_compute(context, flow, TH_TRY(all_of(context.terms, step)), named_columns(flow)));
+  }
+  return {};
+}
+
+std::optional<std::pair<TermId, TermId>> sides_of_equality(const Terms& terms, TermId condition) {
+  const Term& term = terms[condition];
+  if (term.op != Op::equal || terms.type(term.args[0]).kind == Kind::quotient) return std::nullopt;
+  return std::pair(term.args[0], term.args[1]);
+}
+
+Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::span<const TermId> on) {
+  TH_TRY(attach_to_sides(context, left, right, on));
+  std::vector<TermId> left_keys;
+  std::vector<TermId> right_keys;
+  std::vector<TermId> rest;
+  for (const TermId condition : on) {
+    auto sides = sides_of_equality(context.terms, condition);
+    if (sides && !provides(context, left, sides->first)) std::swap(sides->first, sides->second);
+    if (sides && provides(context, left, sides->first) && provides(context, right, sides->second)) {
+      left_keys.push_back(sides->first);
+      right_keys.push_back(sides->second);
+    } else {
+      rest.push_back(condition);
+    }
+  }
+  JoinPlan plan{kind, places_from(TH_TRY(append(context, left, left_keys)), left_keys.size())};
+  plan.right_keys = places_from(TH_TRY(append(context, right, right_keys)), right_keys.size());
+  Flow joined{.columns = std::move(left.columns)};
+  std::ranges::copy(right.columns, std::back_inserter(joined.columns));
+  TH_ENSURE(missing_inputs(context, joined, rest).empty(), "a join has the columns that its condition needs");
+  if (const std::optional<TermId> condition = TH_TRY(all_of(context.terms, rest))) {
+    std::map<TermId, TermId> copied = as_inputs(context.terms, joined.columns, plan.terms);
+    plan.condition = context.terms.copy(*condition, plan.terms, copied);
+  }
+  joined.tree = make_tree(std::move(plan), {std::move(left.tree), std::move(right.tree)});
+  return joined;
+}
+
+Result<Constant> constant_at(const Values& column, Row row) {
+  if ((column.flags[row] & kOverflow) != 0) return overflow();
+  if (column.flags[row] != 0) return Constant{column.type};
+  if (column.type.kind == Kind::text) return Constant{column.type, 0, std::string(column.text_at(row))};
+  return Constant{column.type, column.cells[row]};
+}
+
+Result<std::optional<TermId>> as_list(Context& context, TermId subject, Flow flow, TermId value, std::size_t most) {
+  flow = TH_TRY(project(context, std::move(flow), {&value, 1}));
+  push(flow, DistinctPlan{{0}, most + 2});
+  const Relation* const values = context.surroundings.rows_of(flow.tree);
+  std::vector<Constant> items;
+  std::size_t size_bytes = 0;
+  for (Row row = 0; values != nullptr && row < values->rows; ++row) {
+    Constant item = TH_TRY(constant_at((*values)[0], row));
+    if (!item.value) continue;
+    size_bytes += item.text.size();
+    if (items.size() == most || size_bytes > kMostListedBytes || *item.value != static_cast<std::int64_t>(*item.value))
+      return std::nullopt;
+    item.type = context.terms.type(subject);
+    items.push_back(std::move(item));
+  }
+  return TH_TRY(context.terms.listed(subject, std::move(items)));
+}
+
+std::map<TermId, TermId> as_inputs(const Terms& terms, std::span<const TermId> columns, std::vector<Term>& list) {
+  std::map<TermId, TermId> copied;
+  for (std::int64_t at = 0; at < std::ssize(columns); ++at) {
+    const TermId id = columns[at];
+    if (id != kNoTerm && !terms.facts(id).is_fixed && copied.try_emplace(id, list.size()).second)
+      list.push_back({.op = Op::input, .type = terms.type(id), .nullable = terms[id].nullable, .low = {at}});
+  }
+  return copied;
+}
+
+Windows plan_windows(const Context& context, std::span<const TermId> windows, std::vector<TermId>& columns) {
+  const auto column_of = [&](TermId id) {
+    if (!contains(columns, id)) columns.push_back(id);
+    return static_cast<std::uint32_t>(std::ranges::find(columns, id) - columns.begin());
+  };
+  Windows planned;
+  for (const TermId id : windows) {
+    const WindowTerm& window = context.windows.at(id);
+    WindowPlan plan;
+    std::ranges::transform(window.partitions, std::back_inserter(plan.partitions), column_of);
+    for (const auto [term, descending, nulls_first] : window.sorts)
+      plan.sorts.push_back({column_of(term), descending, nulls_first});
+    if (planned.plans.empty() || planned.plans.back().partitions != plan.partitions ||
+        planned.plans.back().sorts != plan.sorts)
+      planned.plans.push_back(std::move(plan));
+    planned.plans.back().calls.emplace_back(window.call).column = window.value ? column_of(*window.value) : 0;
+    planned.results.push_back(id);
+  }
+  return planned;
+}
+
+}  // namespace th::query

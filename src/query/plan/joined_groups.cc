@@ -1,0 +1,139 @@
+#include "query/plan/joined_groups.h"
+
+#include "query/plan/flow.h"
+#include "query/plan/joins.h"
+
+namespace th::query {
+namespace {
+
+using Side = Joins::Side;
+
+constexpr int kMostSplits = 6;
+
+// Splits one aggregate into those that the hosts of one side compute, and a term of the joined row that gives its part
+// of the whole. That of a count is to be summed, and null counts as none.
+class Split {
+ public:
+  Split(Context& context, Joins& joins, Side& side, Fold fold)
+      : context_(context), terms_(context.terms), joins_(joins), side_(side), fold_(fold) {}
+
+  // Whether the side's values need not travel one by one.
+  bool helps(TermId id, int depth = kMostSplits) const {
+    if (joins_.is_pushable(id, side_)) return true;
+    const Term& term = terms_[id];
+    if (depth == 0 || !splits(term)) return false;
+    const TermId a = term.args[term.args.size() - 2];
+    const TermId b = term.args.back();
+    const bool in_a = helps(a, depth - 1);
+    const bool in_b = helps(b, depth - 1);
+    return (in_a || is_free(a)) && (in_b || is_free(b)) && (term.op == Op::multiply ? in_a != in_b : in_a || in_b);
+  }
+
+  // Of a term that helps(), or of one of its parts.
+  Result<TermId> part_of(TermId id) {
+    if (is_free(id)) return of_equal_rows(id);
+    if (joins_.is_pushable(id, side_)) return on_hosts(id);
+    const Term term = terms_[id];
+    if (term.op == Op::multiply) return of_product(term);
+    const TermId a = TH_TRY(part_of(term.args[term.args.size() - 2]));
+    const TermId b = TH_TRY(part_of(term.args.back()));
+    if (term.op != Op::choose) return terms_.arithmetic(term.op == Op::add ? '+' : '-', a, b);
+    joins_.need(term.args[0]);
+    return terms_.choose(term.args[0], a, b);
+  }
+
+ private:
+  bool is_free(TermId id) const { return !context_.owners_of(id)[side_.source->owner]; }
+
+  // A sum of floats is rounded once, so it goes through no arithmetic.
+  bool splits(const Term& term) const {
+    if (term.op == Op::choose) return !adds_floats(term.type) || terms_[term.args[2]].op == Op::null;
+    if (term.type.kind != Kind::exact || fold_ > Fold::sum) return false;
+    if (term.op == Op::multiply) return terms_.type(term.args[0]).kind == Kind::exact;
+    return (term.op == Op::add || term.op == Op::subtract) && fold_ == Fold::sum && !term.nullable;
+  }
+
+  bool adds_floats(Type type) const { return fold_ == Fold::sum && type.is_float(); }
+
+  Result<TermId> on_hosts(TermId id) {
+    const bool unrounded = adds_floats(terms_.type(id));
+    const Type type = fold_ == Fold::count ? Type() : unrounded ? Type{Kind::text} : terms_.type(id);
+    const TermId result = TH_TRY(context_.add_column(type));
+    side_.scan.aggregates.push_back({{fold_, id}, result, unrounded});
+    return result;
+  }
+
+  Result<TermId> of_equal_rows(TermId id) {
+    if (terms_[id].op == Op::null) return terms_.null();
+    joins_.need(id);
+    if (fold_ > Fold::sum) return id;
+    const TermId rows = TH_TRY(joins_.weight_of(side_));
+    return fold_ == Fold::count ? unless_null(id, rows) : terms_.arithmetic('*', id, rows);
+  }
+
+  Result<TermId> of_product(const Term& product) {
+    const std::size_t own = is_free(product.args[0]) ? 1 : 0;
+    const TermId factor = product.args[1 - own];
+    joins_.need(factor);
+    const TermId part = TH_TRY(part_of(product.args[own]));
+    if (fold_ == Fold::count) return unless_null(factor, part);
+    return terms_.add({.op = Op::multiply, .type = product.type, .args = {part, factor}});
+  }
+
+  Result<TermId> unless_null(TermId tested, TermId count) {
+    const TermId is_null = TH_TRY(terms_.is_null(tested));
+    return terms_.choose(is_null, TH_TRY(terms_.null()), count);
+  }
+
+  Context& context_;
+  Terms& terms_;
+  Joins& joins_;
+  Side& side_;
+  const Fold fold_;
+};
+
+// What the coordinator folds for one aggregate.
+struct Folded {
+  Fold fold = Fold::count;
+  TermId value = 0;
+  bool distinct = false;
+  std::optional<TermId> weight;
+};
+
+Result<Folded> plan_aggregate(Context& context, Joins& joins, const Aggregate& aggregate) {
+  for (Side& side : joins.sides()) {
+    Split split(context, joins, side, aggregate.fold);
+    if (!aggregate.adds_up() || side.is_by_key || !split.helps(aggregate.term)) continue;
+    const TermId part = TH_TRY(split.part_of(aggregate.term));
+    return Folded{aggregate.fold == Fold::count ? Fold::sum : aggregate.fold, part, /*distinct=*/false,
+                  TH_TRY(joins.weight_without(&side))};
+  }
+  joins.need(aggregate.term);
+  return Folded{aggregate.fold, aggregate.term, aggregate.distinct, TH_TRY(joins.weight_without(nullptr))};
+}
+
+}  // namespace
+
+Result<Flow> plan_joined_groups(Context& context, Block& block) {
+  Joins joins = TH_TRY(Joins::make(context, block));
+  for (const TermId key : block.keys) joins.need(key);
+  std::vector<TermId> columns = block.keys;
+  std::vector<TermId> results = block.keys;
+  GroupPlan plan{places_from(0, block.keys.size())};
+  const auto column_of = [&](TermId id) {
+    columns.push_back(id);
+    return static_cast<std::uint32_t>(columns.size() - 1);
+  };
+  for (const auto& [aggregate, result] : block.aggregates) {
+    const Folded folded = TH_TRY(plan_aggregate(context, joins, aggregate));
+    plan.aggregates.push_back(
+        {folded.fold, column_of(folded.value), folded.distinct, folded.weight.transform(column_of)});
+    results.push_back(result);
+  }
+  Flow flow = TH_TRY(project(context, TH_TRY(joins.join_all()), columns));
+  push(flow, std::move(plan));
+  flow.columns = std::move(results);
+  return flow;
+}
+
+}  // namespace th::query

@@ -1,0 +1,228 @@
+#include "query/plan/joins.h"
+
+#include "base/contains.h"
+#include "query/plan/filters.h"
+#include "query/plan/flow.h"
+#include "query/plan/planner.h"
+
+namespace th::query {
+namespace {
+
+using Side = Joins::Side;
+
+// A longer list costs more to send to every host than it is likely to save, and spoils the reuse of their sums.
+constexpr std::size_t kMostPassedKeys = 1000;
+
+// Whether it is null if all its arguments are.
+bool keeps_null(Op op) {
+  using enum Op;
+  return contains(std::array{input, constant, to_real, round, within, listed, like, negation, bucket, month_bucket,
+                             part_of_time, add, subtract, multiply, remainder, less, equal},
+                  op);
+}
+
+// The sides that are likely to have few rows come first.
+enum class Turn : std::uint8_t { narrow_by_key, limited, narrow, derived, whole, left };
+
+Turn turn_of(const Side& side) {
+  const std::vector<Block>& branches = side.source->branches;
+  const bool is_narrow = !side.scan.where.empty() || !side.source->before_windows.empty();
+  if (side.source->is_left) return Turn::left;
+  if (is_narrow && side.is_by_key) return Turn::narrow_by_key;
+  if (!side.source->is_stored() && std::ranges::all_of(branches, &Block::is_limited)) return Turn::limited;
+  if (is_narrow) return Turn::narrow;
+  return side.source->is_stored() ? Turn::whole : Turn::derived;
+}
+
+bool is_within(Owners some, Owners all) { return (some & ~all).none(); }
+
+}  // namespace
+
+Result<Joins> Joins::make(Context& context, Block& block) {
+  Joins joins(context, block);
+  for (Source& source : block.sources) {
+    Side& side = joins.sides_.emplace_back(Scan{.source = &source, .lists_rows = !block.is_grouped}, &source);
+    joins.all_sides_.set(source.owner);
+    if (!source.is_stored()) continue;
+    side.count = TH_TRY(context.add_column(Type()));
+    side.scan.aggregates.push_back({{Fold::count, TH_TRY(context.terms.integer(1))}, side.count});
+  }
+  joins.place_conditions();
+  joins.find_primary_keys();
+  return joins;
+}
+
+Side* Joins::sole_side_of(TermId id) {
+  const Owners owners = context_.owners_of(id);
+  const auto found = std::ranges::find(sides_, owners, [](const Side& side) { return only(side.source->owner); });
+  return found != sides_.end() ? &*found : nullptr;
+}
+
+void Joins::place_conditions() {
+  for (const TermId condition : conjuncts_of(terms_, block_.where)) {
+    Side* const side = context_.owners_of(condition).none() ? sides_.data() : sole_side_of(condition);
+    (side != nullptr && !side->source->is_left ? side->scan.where : rest_).push_back(condition);
+  }
+  for (Side& side : sides_) {
+    for (const TermId condition : conjuncts_of(terms_, side.source->on))
+      (is_within(context_.owners_of(condition), only(side.source->owner)) ? side.scan.where : side.on)
+          .push_back(condition);
+    for (const TermId condition : side.on) need(condition);
+  }
+  for (const TermId condition : rest_) need(condition);
+}
+
+void Joins::find_primary_keys() {
+  for (Side& side : sides_) {
+    if (!side.source->is_stored()) continue;
+    std::vector<ColumnId> matched;
+    for (const TermId condition : side.source->is_left ? side.on : rest_) {
+      if (terms_[condition].op != Op::equal) continue;
+      for (const TermId arg : terms_[condition].args) {
+        const Context::Input input = context_.input_of(arg);
+        if (input.stored != nullptr && input.owner == side.source->owner) matched.push_back(input.stored->id);
+      }
+    }
+    side.is_by_key =
+        std::ranges::all_of(side.source->table.schema->primary_key, [&](ColumnId id) { return contains(matched, id); });
+  }
+}
+
+// Where a LEFT JOIN finds no row, the term must be null like the columns.
+bool Joins::is_pushable(TermId id, const Side& side) const {
+  if (!side.source->is_stored() || context_.owners_of(id) != only(side.source->owner)) return false;
+  bool stays_null = true;
+  if (side.source->is_left)
+    context_.walk({&id, 1}, [&](TermId part) { return stays_null &= keeps_null(terms_[part].op); });
+  return stays_null;
+}
+
+// A quotient would lose its exact value on the way, which only a key may.
+void Joins::need(TermId id) {
+  context_.walk({&id, 1}, [&](TermId part) {
+    Side* const side = sole_side_of(part);
+    const Kind kind = terms_.type(part).kind;
+    const bool travels =
+        block_.is_grouped && kind != Kind::interval && (kind != Kind::quotient || contains(block_.keys, part));
+    if (side == nullptr || !(terms_[part].op == Op::input || (travels && is_pushable(part, *side)))) return true;
+    if (!contains(side->scan.keys, part)) side->scan.keys.push_back(part);
+    return false;
+  });
+}
+
+Result<TermId> Joins::weight_of(const Side& side) {
+  if (!side.source->is_left) return side.count;
+  return terms_.coalesce(side.count, TH_TRY(terms_.integer(1)));
+}
+
+Result<std::optional<TermId>> Joins::weight_without(const Side* side) {
+  std::optional<TermId> product;
+  for (const Side& other : sides_) {
+    if (&other == side || other.count == kNoTerm) continue;
+    const TermId weight = TH_TRY(weight_of(other));
+    product = product ? TH_TRY(terms_.arithmetic('*', *product, weight)) : weight;
+  }
+  return product;
+}
+
+// The table whose first rows give the first rows of the block, if the joins drop none of them.
+Side* Joins::find_top() {
+  if (block_.is_grouped || block_.has_windows || block_.distinct || block_.limit == UINT64_MAX) return nullptr;
+  Owners sorted;
+  for (const SortTerm& sort : block_.sorts) sorted |= context_.owners_of(sort.term);
+  const auto found = std::ranges::find_if(sides_, [&](const Side& side) {
+    return side.source->is_stored() && !side.source->is_left && is_within(sorted, only(side.source->owner));
+  });
+  const auto inner = std::ranges::count(sides_, false, [](const Side& side) { return side.source->is_left; });
+  return found != sides_.end() && std::cmp_equal(rest_.size() + 1, inner) ? &*found : nullptr;
+}
+
+Side* Joins::next_to_scan(const Side* last) {
+  Side* next = nullptr;
+  for (Side& side : sides_) {
+    if (side.flow || &side == last || (last != nullptr && !last->flow && side.source->is_left)) continue;
+    if (next == nullptr || turn_of(side) < turn_of(*next)) next = &side;
+  }
+  return next;
+}
+
+// Gives the side the keys of those that have run, and says from how many of them.
+Result<std::size_t> Joins::narrow(Side& side, std::size_t most) {
+  std::set<const Side*> passed;
+  for (const TermId condition : side.source->is_left ? side.on : rest_) {
+    auto pair = sides_of_equality(terms_, condition);
+    if (!pair) continue;
+    auto [own, theirs] = sole_side_of(pair->first) == &side ? *pair : std::pair(pair->second, pair->first);
+    Side* const other = sole_side_of(theirs);
+    if (sole_side_of(own) != &side || other == nullptr || !other->flow || other->source->is_left) continue;
+    if (most == kMostPassedKeys && (terms_[own].op != Op::input || turn_of(*other) >= Turn::whole)) continue;
+    if (const Relation* const rows = context_.surroundings.rows_of(other->flow->tree))
+      other->flow->tree = make_tree(*rows);
+    if (const std::optional<TermId> list = TH_TRY(as_list(context_, own, *other->flow, theirs, most))) {
+      side.scan.where.push_back(*list);
+      passed.insert(other);
+    }
+  }
+  return passed.size();
+}
+
+Result<> Joins::scan(Side& side) {
+  if (!side.source->is_stored()) {
+    side.flow = TH_TRY(plan_source(context_, *side.source, side.scan.where, side.scan.keys));
+    return {};
+  }
+  side.flow = TH_TRY(plan_scan(context_, side.scan));
+  if (!side.scan.keys.empty()) return {};
+  // Without keys there is a group also of no rows.
+  const TermId has_rows = TH_TRY(terms_.within(side.count, 1, kUnbounded));
+  return filter(context_, *side.flow, {&has_rows, 1});
+}
+
+// One that a condition ties to those joined so far comes before one that would multiply them.
+Side* Joins::next_to_join(Owners joined) {
+  Side* untied = nullptr;
+  for (Side& side : sides_) {
+    const Owners with_it = joined | only(side.source->owner);
+    if (with_it == joined) continue;
+    const auto is_ready = [&](TermId id) { return is_within(context_.owners_of(id) & all_sides_, with_it); };
+    const auto ties = [&](TermId id) { return is_ready(id) && context_.owners_of(id)[side.source->owner]; };
+    if (side.source->is_left ? std::ranges::all_of(side.on, is_ready) : std::ranges::any_of(rest_, ties)) return &side;
+    if (untied == nullptr) untied = &side;
+  }
+  return untied;
+}
+
+Result<Flow> Joins::join_all() {
+  Side* const top = find_top();
+  const auto scan_others = [&]() -> Result<> {
+    while (Side* const side = next_to_scan(top)) {
+      std::ignore = TH_TRY(narrow(*side, kMostPassedKeys));
+      TH_TRY(scan(*side));
+    }
+    return {};
+  };
+  TH_TRY(scan_others());
+  if (top != nullptr) {
+    if (TH_TRY(narrow(*top, kMostListedValues)) == rest_.size()) {
+      top->scan.sorts = block_.sorts;
+      top->scan.limit = block_.end();
+    }
+    TH_TRY(scan(*top));
+    TH_TRY(scan_others());
+  }
+  Flow flow = *sides_[0].flow;
+  Owners joined = only(sides_[0].source->owner);
+  while (Side* const side = next_to_join(joined)) {
+    joined.set(side->source->owner);
+    const auto waits = [&](TermId id) { return side->source->is_left || !is_within(context_.owners_of(id), joined); };
+    const auto ready = std::ranges::stable_partition(rest_, waits);
+    side->on.insert(side->on.end(), ready.begin(), ready.end());
+    rest_.erase(ready.begin(), ready.end());
+    const JoinKind kind = side->source->is_left ? JoinKind::left : JoinKind::inner;
+    flow = TH_TRY(join(context_, kind, std::move(flow), *side->flow, side->on));
+  }
+  TH_TRY(filter(context_, flow, rest_));
+  return flow;
+}
+
+}  // namespace th::query

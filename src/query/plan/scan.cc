@@ -1,0 +1,191 @@
+#include "query/plan/scan.h"
+
+#include "base/codec.h"
+#include "base/contains.h"
+#include "query/plan/filters.h"
+#include "query/plan/flow.h"
+#include "query/plan/ranking.h"
+#include "query/plan/top_rows.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+constexpr std::size_t kMostDistinct = 16;
+
+class ScanPlanner {
+ public:
+  ScanPlanner(Context& context, Scan scan)
+      : context_(context), terms_(context.terms), scan_(std::move(scan)), source_(*scan_.source) {
+    rows_.table = source_.table.name;
+    stage_.lists_rows = scan_.lists_rows;
+  }
+
+  Result<Flow> run() && {
+    const Schema& schema = *source_.table.schema;
+    key_ = TH_TRY(column_of(context_, source_, schema.partition_by));
+    std::optional<TermId> where =
+        TH_TRY(push_filters(context_, source_.has_windows ? source_.before_windows : scan_.where, schema, stage_.plan));
+    for (Scan::Aggregated& aggregate : scan_.aggregates) aggregate.once = counts_keys(aggregate);
+    std::optional<abi::Ordering> ordering =
+        scan_.lists_rows ? TH_TRY(find_top_rows(context_, scan_, by_partition_)) : find_ordering(terms_, scan_);
+    if (source_.has_windows) {
+      add_windows(where);
+      where = TH_TRY(all_of(terms_, scan_.where));
+    }
+    if (where) rows_.where = of_rows(*where);
+    TH_TRY(add_tallies(ordering ? std::optional(ordering->first) : std::nullopt));
+    // Partials that have a key for each row are not worth keeping.
+    by_partition_.is_set = by_partition_ != RowPlan::ByPartition() || (scan_.lists_rows && !ordering);
+    if (ordering) rank(*std::move(ordering));
+    if (!source_.has_windows) number_columns(rows_.terms);
+    return finish();
+  }
+
+ private:
+  TermId of_rows(TermId id) { return terms_.copy(id, rows_.terms, copied_); }
+
+  // No value of the partition key is in two partitions, so their distinct counts add up.
+  bool counts_keys(const Aggregate& aggregate) const {
+    const Term& term = terms_[aggregate.term];
+    const bool is_filtered = term.op == Op::choose && terms_[term.args[2]].op == Op::null;
+    return context_.level >= kPartitionLevel && aggregate.fold == Fold::count && aggregate.distinct &&
+           (is_filtered ? term.args[1] : aggregate.term) == key_;
+  }
+
+  // The terms of rows then take the columns and windows that they rest on as their inputs.
+  void add_windows(std::optional<TermId> where) {
+    std::vector<TermId> columns{key_};
+    std::vector<TermId> windows;
+    context_.walk(scan_.row_terms(), [&](TermId id) {
+      if (terms_[id].op == Op::input && id != key_) (context_.windows.contains(id) ? windows : columns).push_back(id);
+      return terms_[id].op != Op::input;
+    });
+    const std::size_t plain = columns.size();
+    const Windows planned = plan_windows(context_, windows, columns);
+    ComputePlan& before = by_partition_.before_windows;
+    std::map<TermId, TermId> copied;
+    for (const TermId column : columns) before.outputs.push_back(terms_.copy(column, before.terms, copied));
+    if (where) before.where = terms_.copy(*where, before.terms, copied);
+    number_columns(before.terms);
+    by_partition_.windows = planned.plans;
+    std::ranges::fill(std::span(columns).subspan(plain), kNoTerm);
+    std::ranges::copy(planned.results, std::back_inserter(columns));
+    copied_ = as_inputs(terms_, columns, rows_.terms);
+  }
+
+  // The aggregate that ranks is the first measure.
+  Result<> add_tallies(std::optional<std::uint32_t> ranking) {
+    const TermId one = TH_TRY(terms_.integer(1));
+    const auto needs_values = [this](const Scan::Aggregated& aggregate) { return aggregate.needs_values(terms_); };
+    if (std::cmp_greater(std::ranges::count_if(scan_.aggregates, needs_values), kMostDistinct))
+      return bad_sql("it may have {} aggregates with DISTINCT, or of strings", kMostDistinct);
+    RowPlan::Tally& groups = rows_.tallies.emplace_back();
+    for (const TermId key : scan_.keys) groups.keys.push_back(of_rows(key));
+    const auto needs_bytes = [this](TermId key) { return terms_[key].nullable && terms_.type(key).kind != Kind::text; };
+    groups.composite = groups.keys.size() > 1 || std::ranges::any_of(scan_.keys, needs_bytes) ||
+                       (!groups.keys.empty() && std::ranges::any_of(scan_.aggregates, needs_values));
+    if (ranking) std::ignore = place(scan_.aggregates[*ranking], one);
+    for (const Scan::Aggregated& aggregate : scan_.aggregates) stage_.aggregates.push_back(place(aggregate, one));
+    if (rows_.tallies[0].measures.empty()) std::ignore = place({{Fold::count, one}}, one);
+    return {};
+  }
+
+  StagePlan::Aggregate place(const Scan::Aggregated& aggregate, TermId one) {
+    std::vector<RowPlan::Tally>& tallies = rows_.tallies;
+    const TermId term = of_rows(aggregate.term);
+    if (!aggregate.needs_values(terms_))
+      return {aggregate.fold, 0, place_measure({aggregate.fold, term}, aggregate.once), aggregate.unrounded};
+    std::vector<TermId> keys = tallies[0].keys;
+    keys.push_back(term);
+    const auto found = std::ranges::find(tallies, keys, &RowPlan::Tally::keys);
+    const auto number = static_cast<std::uint32_t>(found - tallies.begin());
+    if (found == tallies.end())
+      tallies.push_back({.keys = keys, .composite = keys.size() > 1, .measures = {{Fold::count, of_rows(one)}}});
+    return {aggregate.fold, number};
+  }
+
+  std::uint32_t place_measure(RowPlan::Measure measure, bool once) {
+    std::vector<RowPlan::Measure>& measures = rows_.tallies[0].measures;
+    for (std::uint32_t at = 0; at < measures.size(); ++at) {
+      if (measures[at] == measure && contains(by_partition_.counted_once, at) == once) return at;
+    }
+    if (once) by_partition_.counted_once.push_back(measures.size());
+    measures.push_back(measure);
+    return measures.size() - 1;
+  }
+
+  void rank(abi::Ordering ordering) {
+    RowPlan::Tally& groups = rows_.tallies[0];
+    abi::Plan& plan = stage_.plan;
+    ordering.local |= !groups.composite && scan_.keys[0] == key_;
+    // A `key` function drops the losers of a local top after each batch, which is right only if none can catch up.
+    const bool ranks_totals = groups.measures[0].fold <= Fold::sum && !(ordering.local && by_partition_.is_set);
+    if (ordering.formula == abi::Formula::first && !ordering.ascending && ordering.conditions.empty() &&
+        (ranks_totals || by_partition_.best_rows != 0)) {
+      groups.ranking = ordering.local ? abi::Ranking::local : abi::Ranking::spanning;
+      plan.ranks.resize(rows_.tallies.size());
+      plan.ranks[0].keep = ordering.keep;
+      return;
+    }
+    const auto to_measure = [this](std::uint32_t& column) { column = stage_.aggregates[column].measure; };
+    to_measure(ordering.first);
+    to_measure(ordering.second);
+    for (abi::Condition& condition : ordering.conditions) to_measure(condition.column);
+    plan.orderings.push_back(std::move(ordering));
+  }
+
+  void number_columns(std::vector<Term>& terms) {
+    for (Term& term : terms) {
+      if (term.op != Op::input) continue;
+      const Column& column = source_.table.schema->columns[term.low.low - source_.columns[0].low.low];
+      term.low.low = std::ssize(rows_.columns);
+      rows_.columns.push_back({column.name, column.type, column.scale, column.nullable});
+    }
+  }
+
+  Flow finish() {
+    std::vector<TermId> columns = scan_.keys;
+    for (const std::uint32_t key : by_partition_.descending) columns[key] = kNoTerm;
+    // Those that only sort rows are computed again, since a quotient here has lost its exact value.
+    for (TermId& key : columns) key = scan_.lists_rows && key != kNoTerm && terms_[key].op != Op::input ? kNoTerm : key;
+    for (const Scan::Aggregated& aggregate : scan_.aggregates) columns.push_back(aggregate.result);
+    rows_.by_partition.set(context_.level, std::move(by_partition_));
+    stage_.plan.args = encode(rows_);
+    return {make_tree(std::move(stage_)), std::move(columns)};
+  }
+
+  Context& context_;
+  Terms& terms_;
+  Scan scan_;
+  const Source& source_;
+  TermId key_ = 0;  // The partition key.
+  StagePlan stage_;
+  RowPlan& rows_ = stage_.rows;
+  RowPlan::ByPartition by_partition_;
+  std::map<TermId, TermId> copied_;  // To `rows_`.
+};
+
+bool uses_windows(const Context& context, const Scan& scan) {
+  bool found = false;
+  context.walk(scan.row_terms(), [&](TermId id) { return !(found |= context.windows.contains(id)); });
+  return found;
+}
+
+}  // namespace
+
+Result<Flow> plan_scan(Context& context, Scan scan) {
+  if (!scan.source->has_windows || uses_windows(context, scan)) return ScanPlanner(context, std::move(scan)).run();
+  Source plain = *scan.source;
+  plain.has_windows = false;
+  scan.where.insert(scan.where.begin(), plain.before_windows.begin(), plain.before_windows.end());
+  scan.source = &plain;
+  return ScanPlanner(context, std::move(scan)).run();
+}
+
+Result<TermId> column_of(Context& context, const Source& source, ColumnId column) {
+  const Schema& schema = *source.table.schema;
+  return context.terms.add(source.columns[schema.find(column) - schema.columns.data()]);
+}
+
+}  // namespace th::query

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "query/plan/block.h"
+
+namespace th::query {
+
+// What is wanted of one table. All its terms rest on that table alone, but for `having` and `sorts`.
+struct Scan {
+  struct Aggregated : Aggregate {
+    TermId result = 0;
+    bool unrounded = false;  // See StagePlan.
+    bool once = false;       // See RowPlan::ByPartition::counted_once.
+
+    // Hosts have minimums and maximums only of integers.
+    bool needs_values(const Terms& terms) const {
+      return !once && (distinct || (fold > Fold::sum && terms.type(term).kind == Kind::text));
+    }
+  };
+
+  const Source* source = nullptr;
+  std::vector<TermId> where;
+  std::vector<TermId> keys;
+  std::vector<Aggregated> aggregates;
+  // Its groups stand for rows: its keys are columns, and `sorts` rests on them.
+  bool lists_rows = false;
+
+  // Hosts may leave out the groups that fail these, or that are not among the first `limit`.
+  std::vector<TermId> having;
+  std::vector<SortTerm> sorts;
+  std::uint64_t limit = UINT64_MAX;
+
+  bool is_limited() const { return limit < abi::kKeepAll / 2; }
+  // All that hosts compute for each row.
+  std::vector<TermId> row_terms() const {
+    std::vector<TermId> terms = where;
+    terms.insert(terms.end(), keys.begin(), keys.end());
+    for (const Aggregate& aggregate : aggregates) terms.push_back(aggregate.term);
+    return terms;
+  }
+};
+
+// A stage whose columns have the keys and the aggregates' results.
+Result<Flow> plan_scan(Context& context, Scan scan);
+
+// Of a source that is stored.
+Result<TermId> column_of(Context& context, const Source& source, ColumnId column);
+
+}  // namespace th::query

@@ -1,0 +1,236 @@
+#include "query/plan/subqueries.h"
+
+#include "base/contains.h"
+#include "query/plan/filters.h"
+#include "query/plan/flow.h"
+#include "query/plan/planner.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+using TermIds = std::vector<TermId>;
+
+TermIds both(TermIds some, std::span<const TermId> more) {
+  some.insert(some.end(), more.begin(), more.end());
+  return some;
+}
+
+class Subquery {
+ public:
+  Subquery(Context& context, Block block, Owner first)
+      : context_(context), terms_(context.terms), block_(std::move(block)), inner_(~Owners() << first) {}
+
+  Result<TermId> exists() {
+    block_.outputs.resize(block_.distinct && block_.offset != 0 ? block_.outputs.size() : 0);
+    block_.distinct = !block_.outputs.empty();
+    block_.sorts.clear();
+    if (block_.limit == 0) return truth(false);
+    block_.limit = UINT64_MAX;
+    TH_TRY(take_outer_conditions());
+    if (on_.empty()) block_.limit = 1;
+    TH_TRY(plan_as_set(on_));
+    return has_match(on_);
+  }
+
+  // It is null if no row is equal, and some row might be but for a null.
+  Result<TermId> in(std::span<const TermId> subjects) {
+    if (subjects.size() != block_.outputs.size())
+      return bad_sql("IN compares {} values with a subquery of {} columns", subjects.size(), block_.outputs.size());
+    TH_TRY(take_outer_conditions());
+    const TermIds outputs = block_.output_terms();
+    TermIds equal;
+    TermIds maybe_equal;
+    for (std::size_t at = 0; at < subjects.size(); ++at) {
+      equal.push_back(TH_TRY(terms_.compare("=", subjects[at], outputs[at])));
+      maybe_equal.push_back(TH_TRY(terms_.coalesce(equal.back(), TH_TRY(truth(true)))));
+    }
+    TH_TRY(plan_as_set(both(both(on_, equal), outputs)));
+    const TermId is_in = TH_TRY(has_match(both(on_, equal)));
+    if (equal == maybe_equal) return is_in;
+    const TermId may_be_in =
+        TH_TRY(subjects.size() == 1 ? meets_null(subjects[0], outputs[0]) : has_match(both(on_, maybe_equal)));
+    return terms_.join(Op::any, is_in, TH_TRY(terms_.join(Op::all, may_be_in, TH_TRY(terms_.null()))));
+  }
+
+  Result<TermId> scalar() {
+    if (block_.outputs.size() != 1) return bad_sql("a subquery that stands for one value must have one column");
+    const TermId value = block_.outputs[0].term;
+    const bool is_one_group = block_.is_grouped && block_.keys.empty() && block_.having.empty();
+    const bool takes_first = block_.limit == 1 && block_.offset == 0;
+    if (takes_first) block_.limit = UINT64_MAX;
+    TH_TRY(take_outer_conditions(is_one_group));
+    if (on_.empty() && is_inner(value)) return as_constant(takes_first ? 1 : 2);
+    if (block_.distinct || block_.is_limited()) return unsupported(kOuterColumn);
+    const TermId otherwise = TH_TRY(is_one_group ? of_no_rows(value) : terms_.constant({terms_.type(value)}));
+    const TermIds used = both(on_, {&value, 1});
+    TH_TRY(plan_with(parts_of(used, inner_)));
+    const TermId matched = TH_TRY(mark(rows_));
+    const TermId result = TH_TRY(terms_.choose(matched, value, otherwise));
+    return add_lookup({takes_first ? JoinKind::first : JoinKind::sole, rows_, on_, result}, used);
+  }
+
+ private:
+  static constexpr std::string_view kOuterColumn = "a column of the outer query in that part of a subquery";
+
+  bool is_within(TermId id, Owners owners) const { return (context_.owners_of(id) & ~owners).none(); }
+  bool is_inner(TermId id) const { return is_within(id, inner_); }
+  bool is_outer(TermId id) const { return is_within(id, ~inner_); }
+  Result<TermId> truth(bool value) { return terms_.constant({{Kind::boolean}, value ? 1 : 0}); }
+
+  // The largest parts of the terms that rest on these owners alone. A quotient stays exact if it is computed last.
+  TermIds parts_of(std::span<const TermId> used, Owners owners) const {
+    TermIds parts;
+    context_.walk(used, [&](TermId id) {
+      const Term& term = terms_[id];
+      const bool is_whole = term.op == Op::input || term.op == Op::aggregate || contains(block_.keys, id);
+      if (!is_within(id, owners) ||
+          (!is_whole && (term.type.kind == Kind::quotient || term.type.kind == Kind::interval)))
+        return true;
+      if (context_.owners_of(id).any()) parts.push_back(id);
+      return false;
+    });
+    return parts;
+  }
+
+  // They become the condition of a join. Rows are grouped first, so those of WHERE must be equalities, whose inner
+  // sides become further keys.
+  Result<> take_outer_conditions(bool may_lack_keys = false) {
+    const bool lacks_keys = block_.keys.empty();
+    for (TermIds* const conditions : {&block_.where, &block_.having}) {
+      for (const TermId condition : conjuncts_of(terms_, std::exchange(*conditions, {}), block_.keys)) {
+        (is_inner(condition) ? *conditions : on_).push_back(condition);
+        if (is_inner(condition) || !block_.is_grouped || conditions != &block_.where) continue;
+        auto sides = sides_of_equality(terms_, condition);
+        if (sides && !is_inner(sides->first)) std::swap(sides->first, sides->second);
+        if (!sides || !is_inner(sides->first) || !is_outer(sides->second) || (lacks_keys && !may_lack_keys))
+          return unsupported("a subquery with aggregates that is tied to the outer query in that way");
+        if (!contains(block_.keys, sides->first)) block_.keys.push_back(sides->first);
+      }
+    }
+    return check_rest_is_inner(lacks_keys ? 0 : block_.keys.size());
+  }
+
+  Result<> check_rest_is_inner(std::size_t keys) const {
+    TermIds rest = both(block_.sort_terms(), std::span(block_.keys).first(keys));
+    for (const Block::Aggregated& each : block_.aggregates) rest.push_back(each.aggregate.term);
+    for (const Source& source : block_.sources) rest = both(std::move(rest), source.on);
+    const bool is_tied =
+        !on_.empty() || !std::ranges::all_of(block_.output_terms(), std::bind_front(&Subquery::is_inner, this));
+    if (!std::ranges::all_of(rest, std::bind_front(&Subquery::is_inner, this))) return unsupported(kOuterColumn);
+    if (is_tied && (block_.has_windows || block_.is_limited()))
+      return unsupported("a window, LIMIT or OFFSET in a subquery that names an outer column");
+    return {};
+  }
+
+  Result<> plan_with(std::span<const TermId> columns) {
+    block_.outputs.clear();
+    for (const TermId column : columns) block_.outputs.push_back({"", column});
+    rows_ = TH_TRY(plan_block(context_, block_));
+    return {};
+  }
+
+  // It does not matter how often a row occurs, so hosts send each once.
+  Result<> plan_as_set(std::span<const TermId> used) {
+    if (block_.distinct && block_.is_limited()) return plan_with(block_.output_terms());
+    const TermIds columns = parts_of(used, inner_);
+    block_.distinct = false;
+    if (!block_.is_limited()) block_.sorts.clear();
+    if (!block_.is_grouped && !block_.has_windows && !block_.is_limited()) {
+      columns.empty() ? void(block_.limit = 1) : void(block_.is_grouped = true);
+      block_.keys = columns;
+    }
+    return plan_with(columns);
+  }
+
+  Result<TermId> meets_null(TermId subject, TermId output) {
+    const TermId output_is_null = TH_TRY(terms_.is_null(output));
+    const TermId subject_is_null = TH_TRY(terms_.is_null(subject));
+    const TermId one = TH_TRY(has_match(both(on_, {&output_is_null, 1})));
+    return terms_.join(Op::any, one, TH_TRY(has_match(both(on_, {&subject_is_null, 1}))));
+  }
+
+  // Whether some row passes all the conditions. It is never null.
+  Result<TermId> has_match(std::span<const TermId> conditions) {
+    TermIds inner;
+    TermIds outer;
+    TermIds mixed;
+    for (const TermId id : conjuncts_of(terms_, conditions, rows_.columns)) {
+      if (terms_.constant_at(id)) return truth(false);
+      (is_outer(id) ? outer : is_inner(id) ? inner : mixed).push_back(id);
+    }
+    Flow rows = rows_;
+    TH_TRY(filter(context_, rows, inner));
+    outer.push_back(TH_TRY(match(std::move(rows), mixed)));
+    const TermId all = TH_TRY(all_of(terms_, outer)).value_or(0);
+    return terms_.coalesce(all, TH_TRY(truth(false)));
+  }
+
+  Result<TermId> match(Flow rows, const TermIds& on) {
+    if (on.empty()) {
+      push(rows, SortPlan{.limit = 1});
+      const Relation* const first = context_.surroundings.rows_of(rows.tree);
+      return truth(first != nullptr && first->rows != 0);
+    }
+    auto sides = on.size() == 1 ? sides_of_equality(terms_, on[0]) : std::nullopt;
+    if (sides && !is_outer(sides->first)) std::swap(sides->first, sides->second);
+    if (sides && is_outer(sides->first) && is_inner(sides->second)) {
+      if (const auto list = TH_TRY(as_list(context_, sides->first, rows, sides->second, kMostListedValues)))
+        return *list;
+    }
+    const TermId matched = TH_TRY(mark(rows));
+    return add_lookup({JoinKind::first, std::move(rows), on, matched}, on);
+  }
+
+  // Adds a column that is true, and so null where a join has found no row.
+  Result<TermId> mark(Flow& rows) {
+    const TermId yes = TH_TRY(truth(true));
+    const std::uint32_t column = TH_TRY(append(context_, rows, {&yes, 1}));
+    return rows.columns[column] = TH_TRY(context_.add_column({Kind::boolean}));
+  }
+
+  Result<TermId> add_lookup(Lookup lookup, std::span<const TermId> used) {
+    const Term term{Op::input, terms_.type(lookup.result), /*nullable=*/true, parts_of(used, ~inner_)};
+    const Context::Input input{.owner = TH_TRY(context_.new_owner()), .bits = context_.bits_of(lookup.result)};
+    const TermId id = TH_TRY(context_.add_input(term, input));
+    context_.lookups.emplace(id, std::move(lookup));
+    return id;
+  }
+
+  Result<TermId> of_no_rows(TermId value) {
+    std::map<TermId, TermId> replaced;
+    for (const auto& [aggregate, result] : block_.aggregates) {
+      const std::optional<Int128> none = aggregate.fold <= Fold::sum ? std::optional(0) : std::nullopt;
+      replaced[result] = TH_TRY(terms_.constant({terms_.type(result), none}));
+    }
+    return context_.rewrite(value, replaced);
+  }
+
+  Result<TermId> as_constant(std::uint64_t most_rows) {
+    const Type type = terms_.type(block_.outputs[0].term);
+    block_.limit = std::min(block_.limit, most_rows);
+    const Relation* const rows = context_.surroundings.rows_of(TH_TRY(plan_block(context_, std::move(block_))).tree);
+    if (rows != nullptr && rows->rows > 1) return several_rows();
+    Constant value = rows != nullptr && rows->rows == 1 ? TH_TRY(constant_at((*rows)[0], 0)) : Constant();
+    value.type = type;
+    return terms_.constant(std::move(value));
+  }
+
+  Context& context_;
+  Terms& terms_;
+  Block block_;
+  const Owners inner_;
+  TermIds on_;  // The conditions that name outer columns.
+  Flow rows_;
+};
+
+}  // namespace
+
+Result<TermId> subquery_term(Context& context, Syntax::Kind kind, std::span<const TermId> subjects, Block block,
+                             Owner first) {
+  Subquery subquery(context, std::move(block), first);
+  if (kind == Syntax::Kind::in_select) return subquery.in(subjects);
+  return kind == Syntax::Kind::exists ? subquery.exists() : subquery.scalar();
+}
+
+}  // namespace th::query

@@ -1,0 +1,186 @@
+#include "query/plan/windows.h"
+
+#include "base/contains.h"
+#include "query/plan/functions.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+using Args = std::span<const TermId>;
+using Names = std::initializer_list<std::string_view>;
+
+// Makes SQL's window functions of the few that run.
+class WindowBinder final : public AggregatedRows {
+ public:
+  WindowBinder(Context& context, ExpressionBinder& binder, Place place, Owner select)
+      : context_(context), terms_(context.terms), binder_(binder), place_(place), window_{select} {}
+
+  Result<TermId> run(const Syntax& call) {
+    TH_TRY(bind_over(*call.over));
+    const std::vector<TermId> args = TH_TRY(binder_.bind_all(call.args, place_));
+    if (call.distinct) return unsupported("DISTINCT in a window function");
+    if (is_aggregate(call.name)) return bind_aggregate(terms_, call, args, *this);
+    if (call.filtered) return bad_sql("{} takes no FILTER", call.name);
+    for (const TermId arg : args) std::ignore = TH_TRY(storable(terms_, arg));
+    return bind_function(call.name, args);
+  }
+
+  bool may_be_none() const override { return frame_.start.value_or(0) > 0 || frame_.end.value_or(0) < 0; }
+
+  Result<TermId> add(Aggregate aggregate, Term result) override {
+    if (!aggregate.adds_up()) return unsupported("this aggregate as a window function");
+    return make({WindowFunction::fold, aggregate.fold, 0, 0, frame_}, aggregate.term, result.type, result.nullable,
+                bits_of(aggregate.fold, context_.bits_of(aggregate.term)));
+  }
+
+ private:
+  Result<TermId> bind_key(const Syntax& value) { return storable(terms_, TH_TRY(binder_.bind(value, place_))); }
+
+  Result<> bind_over(const Over& over) {
+    for (const Syntax& value : over.partitions) window_.partitions.push_back(TH_TRY(bind_key(value)));
+    for (const auto& [value, descending, nulls_first] : over.sorts)
+      window_.sorts.push_back({TH_TRY(bind_key(value)), descending, nulls_first});
+    frame_.by_rows = over.by_rows;
+    frame_.start = TH_TRY(bind_edge(over.start));
+    frame_.end = TH_TRY(bind_edge(over.end));
+    return {};
+  }
+
+  Result<std::optional<std::int64_t>> bind_edge(const Over::Edge& edge) {
+    if (edge.is_unbounded) return std::nullopt;
+    if (!edge.offset) return 0;
+    const TermId offset = TH_TRY(binder_.bind(*edge.offset, {"a frame"}));
+    const std::int64_t size =
+        TH_TRY(frame_.by_rows ? whole_number(terms_, offset, INT64_MAX, "an offset of ROWS") : range_of(offset));
+    return edge.precedes ? -size : size;
+  }
+
+  // In the units of the sort key.
+  Result<std::int64_t> range_of(TermId offset) {
+    if (window_.sorts.size() != 1) return bad_sql("RANGE with an offset needs one expression in ORDER BY");
+    const Type key = terms_.type(window_.sorts[0].term);
+    if (key.kind != Kind::exact && !key.is_time())
+      return unsupported(fmt::format("RANGE with an offset of {}", name_of(key)));
+    offset = TH_TRY(terms_.convert(offset, key.is_time() ? Type{Kind::interval} : key, "RANGE"));
+    const Constant size = terms_.constant_at(offset).value_or(Constant());
+    const Int128 units = size.value.value_or(-1);
+    if (units < 0 || units > INT64_MAX || size.months != 0)
+      return bad_sql("an offset of RANGE must be a constant that is not negative, and has no months");
+    return static_cast<std::int64_t>(units);
+  }
+
+  Result<TermId> bind_function(const std::string& name, Args args) {
+    const auto is = [&](Names names, std::size_t least, std::size_t most) -> Result<bool> {
+      if (!contains(names, name)) return false;
+      if (args.size() >= least && args.size() <= most) return true;
+      return bad_sql("{} cannot take {} arguments", name, args.size());
+    };
+    if (TH_TRY(is({"row_number"}, 0, 0))) return number(WindowFunction::row_number);
+    if (TH_TRY(is({"rank"}, 0, 0))) return number(WindowFunction::rank);
+    if (TH_TRY(is({"dense_rank"}, 0, 0))) return number(WindowFunction::dense_rank);
+    if (TH_TRY(is({"ntile"}, 1, 1))) return number(WindowFunction::ntile, TH_TRY(positive(args[0], name)));
+    if (TH_TRY(is({"percent_rank"}, 0, 0))) return percent_rank();
+    if (TH_TRY(is({"cume_dist"}, 0, 0))) return cume_dist();
+    if (TH_TRY(is({"lag", "lead"}, 1, 3))) return neighbour(args, name == "lag" ? -1 : 1);
+    if (TH_TRY(is({"first_value", "last_value"}, 1, 1))) return nth(args[0], name == "first_value" ? 1 : 0, frame_);
+    if (TH_TRY(is({"nth_value"}, 2, 2))) return nth(args[0], TH_TRY(positive(args[1], name)), frame_);
+    return unsupported("the window function " + name);
+  }
+
+  Result<std::int64_t> positive(TermId id, const std::string& function) {
+    const std::int64_t number = whole_number(terms_, id, INT64_MAX, "").value_or(0);
+    if (number == 0) return bad_sql("{} takes a constant whole number above zero", function);
+    return number;
+  }
+
+  Result<TermId> number(WindowFunction function, std::int64_t tiles = 0) {
+    return make({.function = function, .number = tiles}, {}, Type(), /*nullable=*/false, bits_of(Fold::count, 0));
+  }
+
+  Result<TermId> count(Frame frame) {
+    return make({.function = WindowFunction::fold, .frame = frame}, TH_TRY(terms_.integer(1)), Type(),
+                /*nullable=*/false, bits_of(Fold::count, 0));
+  }
+
+  Result<TermId> nth(TermId value, std::int64_t number, Frame frame) {
+    return make({.function = WindowFunction::nth_value, .number = number, .frame = frame}, value, terms_.type(value),
+                /*nullable=*/true, context_.bits_of(value));
+  }
+
+  Result<TermId> neighbour(Args args, int sign) {
+    const std::int64_t offset =
+        sign * (args.size() == 1 ? 1 : TH_TRY(whole_number(terms_, args[1], INT64_MAX, "an offset")));
+    const Frame there{/*by_rows=*/true, offset, offset};
+    const TermId value = TH_TRY(nth(args[0], 1, there));
+    if (args.size() < 3) return value;
+    return terms_.choose(TH_TRY(terms_.within(TH_TRY(count(there)), 1, 1)), value, args[2]);
+  }
+
+  Result<TermId> percent_rank() {
+    const TermId one = TH_TRY(terms_.integer(1));
+    const TermId before = TH_TRY(terms_.arithmetic('-', TH_TRY(number(WindowFunction::rank)), one));
+    const TermId others = TH_TRY(terms_.arithmetic('-', TH_TRY(count({})), one));
+    const TermId is_alone = TH_TRY(terms_.within(others, 0, 0));
+    return terms_.arithmetic('/', before, TH_TRY(terms_.choose(is_alone, one, others)));
+  }
+
+  Result<TermId> cume_dist() {
+    const TermId so_far = TH_TRY(count({.end = 0}));
+    return terms_.arithmetic('/', so_far, TH_TRY(count({})));
+  }
+
+  Result<TermId> make(WindowPlan::Call call, std::optional<TermId> value, Type type, bool nullable, int bits) {
+    window_.call = call;
+    window_.value = value;
+    for (const auto& [id, window] : context_.windows) {
+      if (window == window_) return id;
+    }
+    Term term{Op::input, type, nullable, window_.partitions};
+    for (const SortTerm& sort : window_.sorts) term.args.push_back(sort.term);
+    if (value) term.args.push_back(*value);
+    const TermId id = TH_TRY(context_.add_input(std::move(term), {.owner = window_.select, .bits = bits}));
+    context_.windows.emplace(id, window_);
+    return id;
+  }
+
+  Context& context_;
+  Terms& terms_;
+  ExpressionBinder& binder_;
+  const Place place_;
+  WindowTerm window_;
+  Frame frame_;
+};
+
+}  // namespace
+
+Result<TermId> bind_window(Context& context, ExpressionBinder& binder, const Syntax& call, Place place, Owner select) {
+  return WindowBinder(context, binder, place, select).run(call);
+}
+
+void move_windows_to_hosts(Context& context, Block& block, Owner select) {
+  Source& source = block.sources[0];
+  if (context.level < kPartitionLevel || block.is_grouped || block.sources.size() != 1 || !source.is_stored() ||
+      source.has_windows)
+    return;
+  const auto is_own = [&](TermId id) { return (context.owners_of(id) & ~only(source.owner)).none(); };
+  const auto is_partition_key = [&](TermId id) {
+    const Column* const column = context.input_of(id).stored;
+    return column != nullptr && column->id == source.table.schema->partition_by;
+  };
+  std::vector<TermId> moved;
+  for (const auto& [id, window] : context.windows) {
+    if (window.select != select) continue;
+    if (std::ranges::none_of(window.partitions, is_partition_key) ||
+        !std::ranges::all_of(context.terms[id].args, is_own))
+      return;
+    moved.push_back(id);
+  }
+  if (!std::ranges::all_of(block.where, is_own)) return;
+  for (const TermId id : moved) context.hand_over(id, source.owner);
+  source.has_windows = true;
+  source.before_windows = std::exchange(block.where, {});
+  block.has_windows = false;
+}
+
+}  // namespace th::query

@@ -1,0 +1,144 @@
+#include "query/round.h"
+
+#include "base/contains.h"
+#include "query/tables.h"
+
+namespace th::query {
+namespace {
+
+// What stays the same from a query's start to its end.
+struct Asked {
+  Question question;  // Without its text.
+  Statement statement;
+  std::shared_ptr<const Catalog> catalog;
+  std::vector<std::string> tables;
+};
+
+// All rights are checked before anything else is said of the statement.
+Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog) {
+  Asked asked{{.readable = question.readable, .now_us = question.now_us, .memory = question.memory},
+              TH_TRY(parse(question.sql, question.parameters)),
+              std::move(catalog)};
+  for (const TableName& name : asked.statement.parsed->tables) {
+    Table table = TH_TRY(find_table(name, question, *asked.catalog));
+    if (table.schema != nullptr && !contains(asked.tables, table.name)) asked.tables.push_back(std::move(table.name));
+  }
+  return std::make_shared<const Asked>(std::move(asked));
+}
+
+// One pass of the planner. It asks for the rows of trees in the same order each time, up to the first that is unknown.
+class Planning final : public Surroundings {
+ public:
+  Planning(const Asked& asked, std::span<const Relation> known) : asked_(asked), known_(known) {}
+
+  Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.catalog->level); }
+  const Tree& unknown() const { return unknown_; }
+
+  Result<Table> find_table(const TableName& name) const override {
+    return query::find_table(name, asked_.question, *asked_.catalog);
+  }
+
+  const Relation* rows_of(const Tree& tree) override {
+    if (given_ < known_.size()) return &known_[given_++];
+    if (!unknown_) unknown_ = tree;
+    return nullptr;
+  }
+
+ private:
+  const Asked& asked_;
+  const std::span<const Relation> known_;
+  std::size_t given_ = 0;
+  Tree unknown_;
+};
+
+bool is_laid_out(const abi::TallyView& tally, const abi::TallyLayout& layout) {
+  return tally.header.key_kind == layout.key_kind && (!layout.scalar || tally.size() <= 1) &&
+         std::ranges::equal(tally.columns, layout.columns, {}, &abi::ColumnView::header);
+}
+
+// About what a pass over a long statement takes. So the cap on CPU also bounds their number.
+constexpr std::uint64_t kCellsOfAPass = 10'000;
+constexpr std::uint64_t kUnleasedBytes = 1_MiB;
+
+}  // namespace
+
+struct Round::Progress {
+  std::shared_ptr<const Asked> asked;
+  StageResults stages;
+  std::vector<Relation> known;   // The rows of the trees that the planner has asked for.
+  std::uint64_t size_bytes = 0;  // Of both.
+  std::shared_ptr<MemoryAccount::Lease> lease;
+
+  // Being run: the statement's own, or else one that its planner has asked for.
+  Tree tree;
+  std::optional<QueryPlan> whole;
+};
+
+Result<std::vector<Heading>> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
+  const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog)));
+  return TH_TRY(Planning(*asked, {}).run()).headings;
+}
+
+Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,
+                          const Allowance& allowance) {
+  Work work(allowance);
+  return advance({TH_TRY(ask(question, std::move(catalog)))}, work);
+}
+
+Result<Step> Round::resume(std::string_view partial, const Allowance& allowance) const {
+  const auto tallies = abi::PartialReader::read(partial);
+  if (!tallies ||
+      !(tallies->empty() || std::ranges::equal(*tallies, program_->manifest().stages[0].tallies, is_laid_out)))
+    return fail(Code::internal, "bad_partial", "the partial of a query lacks the tallies of its plan");
+  Progress progress = *progress_;
+  Work work(allowance);
+  TH_TRY(work.hold(progress.size_bytes));
+  Relation groups = TH_TRY(read_groups(std::get<StagePlan>(stage_->plan), *tallies, work));
+  progress.size_bytes += groups.size_bytes();
+  progress.stages.add(stage_, std::move(groups));
+  return advance(std::move(progress), work);
+}
+
+Error Round::with_advice(Error error) const {
+  if (error.code == Code::budget && error.reason != "overflow" && std::get<StagePlan>(stage_->plan).lists_rows) {
+    error.detail +=
+        fmt::format("; the query needs too many rows of {}: give it a condition or a LIMIT, or use `tallyhost export`",
+                    std::get<StagePlan>(stage_->plan).rows.table);
+  }
+  return error;
+}
+
+Result<Step> Round::advance(Progress progress, Work& work) {
+  Round round;
+  while (true) {
+    work.hold_only(progress.size_bytes);
+    if (!progress.tree) {
+      Planning planning(*progress.asked, progress.known);
+      QueryPlan plan = TH_TRY(planning.run());
+      progress.tree = planning.unknown() ? planning.unknown() : plan.tree;
+      if (!planning.unknown()) progress.whole = std::move(plan);
+      TH_TRY(work.spend(kCellsOfAPass));
+    }
+    round.stage_ = progress.stages.first_missing(progress.tree);
+    if (round.stage_) break;
+    Relation rows = TH_TRY(execute(std::exchange(progress.tree, {}), progress.stages, work));
+    if (progress.whole) {
+      for (const auto& column : rows.columns) TH_TRY(check_values(*column));
+      return Answer{std::move(progress.whole->headings), std::move(rows), progress.whole->lists_rows};
+    }
+    progress.size_bytes += rows.size_bytes();
+    progress.known.push_back(std::move(rows));
+  }
+  const Digest hash = hash_of(round.plan().args);
+  round.version_ = {.artifact = hash, .native = hash, .tables = progress.asked->tables};
+  round.program_ = find_program(hash, round.plan().args);
+  if (!round.program_) return fail(Code::internal, "bad_plan", "the plan of a query is malformed");
+  if (progress.size_bytes > kUnleasedBytes) {
+    progress.lease = std::make_shared<MemoryAccount::Lease>();
+    TH_TRY(progress.lease->adopt(progress.size_bytes));
+  }
+  round.progress_ = std::make_shared<const Progress>(std::move(progress));
+  return std::make_shared<const Round>(std::move(round));
+}
+
+}  // namespace th::query

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "catalog/catalog.h"
+#include "query/plan/planner.h"
+#include "query/query.h"
+#include "query/step.h"
+
+// A query on its coordinator. Its plan is a tree, whose stages run one after another like the plans of a service, and
+// whose other nodes run between them. Safe from any thread.
+namespace th::query {
+
+// Tables beside the catalog's, by names such as "pg_catalog.pg_class". Everyone may read them. A name without a schema
+// is also looked for in pg_catalog.
+using MemoryTables = std::map<std::string, MemoryTable, std::less<>>;
+
+struct Question {
+  std::string sql;
+  std::vector<Parameter> parameters;
+  std::string readable;  // See spell_readable().
+  std::int64_t now_us = 0;
+  std::shared_ptr<const MemoryTables> memory;  // Or null.
+};
+
+// The columns of its answer, without running anything.
+Result<std::vector<Heading>> describe(const Question& question, std::shared_ptr<const Catalog> catalog);
+
+// A query that waits for the hosts to run one stage. Immutable, so a step that was cut short can be taken again.
+class Round {
+ public:
+  struct Progress;
+
+  static Result<Step> start(const Question& question, std::shared_ptr<const Catalog> catalog,
+                            const Allowance& allowance);
+  // With the stage's merged partial.
+  Result<Step> resume(std::string_view partial, const Allowance& allowance) const;
+
+  // Says what to do about a cap that the stage has met.
+  Error with_advice(Error error) const;
+
+  // Both of its hashes are that of the stage's function. Its tables are all that the statement names.
+  const ServiceVersion& version() const { return version_; }
+  const std::shared_ptr<const Program>& program() const { return program_; }
+  const abi::Plan& plan() const { return std::get<StagePlan>(stage_->plan).plan; }
+
+ private:
+  static Result<Step> advance(Progress progress, Work& work);
+
+  std::shared_ptr<const Progress> progress_;
+  Tree stage_;
+  ServiceVersion version_;
+  std::shared_ptr<const Program> program_;
+};
+
+// Of a request to POST /v1/query.
+Result<Question> question_of(const abi::Request& request);
+
+}  // namespace th::query

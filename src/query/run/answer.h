@@ -1,0 +1,30 @@
+#pragma once
+
+#include "query/run/relation.h"
+
+namespace th::query {
+
+// What a client is told of a column. Every value fits its type.
+struct Heading {
+  enum class Sort : std::uint8_t { int32, int64, decimal, float64, boolean, string, timestamp, date };
+
+  std::string name;
+  Sort sort = Sort::string;
+  std::uint8_t precision = 0;  // Of a decimal.
+  std::uint8_t scale = 0;
+
+  // As a schema spells it.
+  std::string type_name() const;
+};
+
+// The result of a statement, apart from any format. No cell has overflown.
+struct Answer {
+  std::vector<Heading> headings;
+  Relation rows;
+  bool lists_rows = false;  // It copies rows of a table, and does not only add them up.
+};
+
+// {"columns": [{"name", "type"}], "rows": [{name: value}]}. A name that is taken gets a number, as in id_1.
+Result<std::string> to_json(const Answer& answer, const Allowance& allowance);
+
+}  // namespace th::query

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "query/run/plans.h"
+#include "query/run/relation.h"
+#include "tallyhost/abi/real_sum.h"
+
+// Aggregates over relations in memory.
+namespace th::query {
+
+// Which group each row of a relation is in, or kNoRow.
+struct Grouped {
+  std::span<const Row> group_of;
+  Row groups = 0;
+};
+
+// A value for each group. A row counts as many times as its weight says, or once. A count or a sum of no values is
+// zero. A sum of texts is a float: it adds up what spell_real_sum() has made.
+Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grouped grouped, Work& work);
+
+// A sum of floats that is not yet rounded, as bytes.
+std::string spell_real_sum(const abi::RealSum::Limbs& limbs);
+
+}  // namespace th::query

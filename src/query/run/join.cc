@@ -1,0 +1,118 @@
+#include "query/run/join.h"
+
+#include "query/run/compute.h"
+#include "query/run/key_index.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+struct Pairs {
+  std::vector<Row> left;
+  std::vector<Row> right;
+
+  void add(Row one, Row other) {
+    left.push_back(one);
+    right.push_back(other);
+  }
+};
+
+// A hash join. Pairs with equal keys wait in a batch for the condition.
+class Join {
+ public:
+  Join(const JoinPlan& plan, const Relation& left, const Relation& right, Work& work)
+      : plan_(plan), left_(left), right_(right), work_(work) {}
+
+  Result<Relation> run() {
+    const std::vector<const Values*> left_keys = columns_at(left_, plan_.left_keys);
+    const std::vector<const Values*> right_keys = columns_at(right_, plan_.right_keys);
+    for (const Values* const column : left_keys) TH_TRY(check_values(*column));
+    KeyIndex index = TH_TRY(KeyIndex::make(right_keys, right_.rows, work_));
+    const std::vector<Row> next = TH_TRY(link_equal_rows(index));
+    for (Row row = 0; row < left_.rows; ++row) {
+      TH_TRY(work_.spend(left_keys.size() + 1));
+      const Key key{left_keys, row};
+      for (Row match = key.has_null() ? kNoRow : index.find(key); match != kNoRow && wants_more(row);
+           match = next[match])
+        TH_TRY(offer(row, match));
+    }
+    TH_TRY(test_waiting());
+    pass_over_to(left_.rows);
+    Relation output = TH_TRY(gather(left_, matches_.left, work_));
+    std::ranges::move(TH_TRY(gather(right_, matches_.right, work_)).columns, std::back_inserter(output.columns));
+    return output;
+  }
+
+ private:
+  // For each row of the right, the next with its key.
+  Result<std::vector<Row>> link_equal_rows(KeyIndex& index) {
+    TH_TRY(work_.hold(2 * sizeof(Row) * (std::uint64_t{right_.rows} + left_.rows)));
+    std::vector<Row> next(right_.rows, kNoRow);
+    std::vector<Row> last(right_.rows);
+    for (Row row = 0; row < right_.rows; ++row) {
+      TH_TRY(work_.spend(plan_.right_keys.size() + 1));
+      const Row first = index.add(row);
+      if (first != row) next[last[first]] = row;
+      last[first] = row;
+    }
+    return next;
+  }
+
+  bool wants_more(Row row) const { return plan_.kind != JoinKind::first || unmatched_ <= row; }
+
+  Result<> offer(Row row, Row match) {
+    if (!plan_.condition) return accept(row, match);
+    waiting_.add(row, match);
+    return waiting_.left.size() == abi::kChunkRows ? test_waiting() : Result<>();
+  }
+
+  Result<> test_waiting() {
+    if (!plan_.condition) return {};
+    const std::uint64_t held_bytes = work_.held_bytes();
+    Relation both{static_cast<Row>(waiting_.left.size()), {left_.columns.size() + right_.columns.size(), nullptr}};
+    for (const Term& term : plan_.terms) {
+      if (term.op != Op::input) continue;
+      const auto column = static_cast<std::size_t>(term.low.low);
+      both.columns[column] = std::make_shared<const Values>(
+          TH_TRY(column < left_.columns.size() ? gather(left_[column], waiting_.left, work_)
+                                               : gather(right_[column - left_.columns.size()], waiting_.right, work_)));
+    }
+    const std::vector<Row> passed = TH_TRY(rows_where(plan_.terms, *plan_.condition, both, work_));
+    work_.hold_only(held_bytes);
+    for (const Row pair : passed) TH_TRY(accept(waiting_.left[pair], waiting_.right[pair]));
+    waiting_ = {};
+    return {};
+  }
+
+  Result<> accept(Row row, Row match) {
+    if (!wants_more(row)) return {};
+    if (plan_.kind == JoinKind::sole && unmatched_ > row) return several_rows();
+    pass_over_to(row);
+    unmatched_ = row + 1;
+    matches_.add(row, match);
+    TH_TRY(work_.spend(1));
+    return work_.hold(4 * sizeof(Row));
+  }
+
+  void pass_over_to(Row row) {
+    for (; plan_.kind != JoinKind::inner && unmatched_ < row; ++unmatched_) matches_.add(unmatched_, kNoRow);
+  }
+
+  const JoinPlan& plan_;
+  const Relation& left_;
+  const Relation& right_;
+  Work& work_;
+  Pairs waiting_;
+  Pairs matches_;
+  Row unmatched_ = 0;  // The first row of the left after those in `matches_`.
+};
+
+}  // namespace
+
+Result<Relation> join(const JoinPlan& plan, const Relation& left, const Relation& right, Work& work) {
+  return Join(plan, left, right, work).run();
+}
+
+std::unexpected<Error> several_rows() { return bad_sql("a subquery that stands for one value has several rows"); }
+
+}  // namespace th::query

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "query/run/plans.h"
+#include "query/run/relation.h"
+
+namespace th::query {
+
+// A leaf that runs beside the rows of one table. Its relation has the keys of its groups and then their aggregates, in
+// order of the keys. Without keys there is one group, also of no rows.
+struct StagePlan {
+  struct Aggregate {
+    Fold fold = Fold::count;
+    std::uint32_t tally = 0;
+    std::uint32_t measure = 0;  // Only in the first tally.
+    bool unrounded = false;     // A sum of floats, as spell_real_sum() gives it.
+
+    bool operator==(const Aggregate&) const = default;
+  };
+
+  RowPlan rows;
+  abi::Plan plan;  // What a handler would return. Its arguments are `rows`.
+  std::vector<Aggregate> aggregates;
+  bool lists_rows = false;  // Each group stands for rows that are equal.
+};
+
+// The partial has the tallies of describe(stage.rows), or is empty if no row was read.
+Result<Relation> read_groups(const StagePlan& stage, std::span<const abi::TallyView> partial, Work& work);
+
+}  // namespace th::query

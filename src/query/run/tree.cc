@@ -1,0 +1,95 @@
+#include "query/run/tree.h"
+
+#include "base/codec.h"
+#include "base/ensure.h"
+#include "query/run/compute.h"
+#include "query/run/sort.h"
+#include "query/run/window.h"
+
+namespace th::query {
+namespace {
+
+// Runs one node.
+struct Operator {
+  Result<Relation> operator()(const StagePlan& plan) const {
+    const Relation* const result = stages.find(plan);
+    TH_ENSURE(result != nullptr, "a tree is executed after its stages");
+    return *result;
+  }
+  Result<Relation> operator()(const Relation& relation) const { return relation; }
+  Result<Relation> operator()(const ComputePlan& plan) const { return compute(plan, inputs[0], work); }
+  Result<Relation> operator()(const GroupPlan& plan) const { return group(plan, inputs[0], work); }
+  Result<Relation> operator()(const DistinctPlan& plan) const { return distinct(plan, inputs[0], work); }
+  Result<Relation> operator()(const JoinPlan& plan) const { return join(plan, inputs[0], inputs[1], work); }
+  Result<Relation> operator()(const WindowPlan& plan) const { return add_windows(plan, inputs[0], work); }
+
+  Result<Relation> operator()(const SortPlan& plan) const {
+    const std::uint64_t end = plan.offset + std::min(plan.limit, UINT64_MAX - plan.offset);
+    const std::vector<Row> rows = TH_TRY(sorted_rows(inputs[0], plan.keys, work, end));
+    return gather(inputs[0], std::span(rows).subspan(std::min(plan.offset, rows.size())), work);
+  }
+
+  Result<Relation> operator()(const RepeatPlan& plan) const {
+    const Values& times = inputs[0][plan.column];
+    TH_TRY(check_values(times));
+    std::vector<Row> rows;
+    for (Row row = 0; row < inputs[0].rows; ++row) {
+      const auto count = static_cast<Row>(std::min<Int128>({times.cells[row], plan.most, kNoRow}));
+      TH_TRY(work.hold(2 * sizeof(Row) * count));
+      rows.insert(rows.end(), count, row);
+    }
+    if (rows.size() == inputs[0].rows && std::ranges::adjacent_find(rows) == rows.end()) return inputs[0];
+    return gather(inputs[0], rows, work);
+  }
+
+  Result<Relation> operator()(const AppendPlan& /*plan*/) const {
+    std::uint64_t rows = 0;
+    for (const Relation& input : inputs) rows += input.rows;
+    TH_TRY(work.hold(rows));
+    Relation output{static_cast<Row>(rows)};
+    for (std::size_t at = 0; at < inputs[0].columns.size(); ++at) {
+      ColumnBuilder column = TH_TRY(ColumnBuilder::make(inputs[0][at].type, rows, work));
+      for (const Relation& input : inputs) {
+        for (Row row = 0; row < input.rows; ++row) TH_TRY(column.append_from(input[at], row));
+      }
+      output.add(std::move(column).finish());
+    }
+    return output;
+  }
+
+  const StageResults& stages;
+  std::span<const Relation> inputs;
+  Work& work;
+};
+
+}  // namespace
+
+const Relation* StageResults::find(const StagePlan& stage) const {
+  for (const auto& [leaf, relation] : results_) {
+    const auto& own = std::get<StagePlan>(leaf->plan);
+    if (&own == &stage || (own.aggregates == stage.aggregates && own.plan.args == stage.plan.args &&
+                           encode(own.plan) == encode(stage.plan)))
+      return &relation;
+  }
+  return nullptr;
+}
+
+Tree StageResults::first_missing(const Tree& tree) const {
+  if (const auto* const stage = std::get_if<StagePlan>(&tree->plan)) return find(*stage) == nullptr ? tree : nullptr;
+  for (const Tree& input : tree->inputs) {
+    if (Tree missing = first_missing(input)) return missing;
+  }
+  return nullptr;
+}
+
+Result<Relation> execute(const Tree& tree, const StageResults& stages, Work& work) {
+  const std::uint64_t held_bytes = work.held_bytes();
+  std::vector<Relation> inputs;
+  for (const Tree& input : tree->inputs) inputs.push_back(TH_TRY(execute(input, stages, work)));
+  Relation output = TH_TRY(std::visit(Operator{stages, inputs, work}, tree->plan));
+  // The relations of leaves are held already.
+  work.hold_only(std::min(work.held_bytes(), held_bytes + output.size_bytes()));
+  return output;
+}
+
+}  // namespace th::query

@@ -1,0 +1,195 @@
+#include "query/sql/expression_reader.h"
+
+#include <absl/strings/ascii.h>
+
+#include <map>
+
+#include "query/sql/refusal.h"
+
+namespace th::query::parse_tree {
+namespace {
+
+using Kind = Syntax::Kind;
+
+Syntax negated_if(bool negated, Syntax inner) {
+  if (!negated) return inner;
+  Syntax outer{Kind::negation};
+  outer.args.push_back(std::move(inner));
+  return outer;
+}
+
+Result<Syntax> read_column(std::span<const Tree> parts) {
+  if (parts.size() == 3 && TH_TRY(text_of(parts.front())) == "public") parts = parts.subspan(1);
+  if (parts.size() > 2) return unsupported("a schema before a column");
+  Syntax column{Kind::star};
+  if (!parts.back().contains("A_Star")) column = {Kind::column, TH_TRY(text_of(parts.back()))};
+  if (parts.size() == 2) column.owner = TH_TRY(text_of(parts.front()));
+  return column;
+}
+
+// The grammar makes up a few numbers, such as the 1 of FETCH FIRST ROW ONLY.
+Result<Syntax> read_word(const Tree& node) {
+  if (node.contains("isnull")) return Syntax{Kind::word, "null"};
+  if (node.contains("sval")) return Syntax{Kind::word, node.at("sval").value("sval", "")};
+  if (!node.contains("boolval")) return unsupported("a number that is only implied");
+  return Syntax{Kind::word, node.at("boolval").value("boolval", false) ? "true" : "false"};
+}
+
+}  // namespace
+
+Result<Syntax> ExpressionReader::read(const Tree& node) {
+  if (depth_ == kMostDepth) return bad_sql("an expression may be {} deep", kMostDepth);
+  if (node.empty()) return beyond("an empty expression");
+  if (++nodes_ > Lifted::kMostShapeBytes) return bad_sql("it is too long, with its windows written out");
+  ++depth_;
+  Result<Syntax> syntax = read(node.begin().key(), node.begin().value());
+  --depth_;
+  return syntax;
+}
+
+Result<std::optional<Syntax>> ExpressionReader::read_if_there(const Tree& object, const char* field) {
+  if (!object.contains(field)) return std::nullopt;
+  return TH_TRY(read(object.at(field)));
+}
+
+Result<Syntax> ExpressionReader::read(const std::string& type, const Tree& node) {
+  if (type == "ParamRef") return Syntax{.kind = Kind::literal, .number = node.value("number", 0U)};
+  if (type == "ColumnRef") return read_column(list_at(node, "fields"));
+  if (type == "A_Const") return read_word(node);
+  if (type == "A_Expr") return read_operation(node);
+  if (type == "FuncCall") return read_function(node);
+  if (type == "TypeCast") return read_cast(node);
+  if (type == "SubLink") return read_sublink(node);
+  if (type == "CaseExpr") return read_choice(node);
+  if (type == "BooleanTest") return read_truth_test(node);
+  if (type == "CoalesceExpr") return with({Kind::function, "coalesce"}, node, {"args"});
+  if (type == "MinMaxExpr")
+    return with({Kind::function, node.at("op") == "IS_LEAST" ? "least" : "greatest"}, node, {"args"});
+  if (type == "NullTest")
+    return negated_if(node.at("nulltesttype") != "IS_NULL", TH_TRY(with({Kind::is_null}, node, {"arg"})));
+  if (type == "SQLValueFunction") {
+    const std::string name = node.at("op");
+    return Syntax{Kind::function, absl::AsciiStrToLower(name.substr(name.find('_') + 1))};
+  }
+  if (type != "BoolExpr") return beyond(type);
+  const Tree& joint = node.at("boolop");
+  return with({joint == "AND_EXPR" ? Kind::all : joint == "OR_EXPR" ? Kind::any : Kind::negation}, node, {"args"});
+}
+
+// Appends the expressions in these fields, each of which has one, a list, or none.
+Result<Syntax> ExpressionReader::with(Syntax syntax, const Tree& node, std::initializer_list<const char*> fields) {
+  for (const char* const field : fields) {
+    if (!node.contains(field)) continue;
+    const Tree& value = node.at(field);
+    for (const Tree& one : value.is_array()         ? list_at(node, field)
+                           : value.contains("List") ? list_at(value.at("List"), "items")
+                                                    : std::span(&value, 1))
+      syntax.args.push_back(TH_TRY(read(one)));
+  }
+  return syntax;
+}
+
+Result<Syntax> ExpressionReader::read_operation(const Tree& node) {
+  const std::string kind = node.at("kind");
+  const std::string sign = TH_TRY(name_at(node, "name"));
+  const auto make = [&](Syntax syntax, bool negated) -> Result<Syntax> {
+    return negated_if(negated, TH_TRY(with(std::move(syntax), node, {"lexpr", "rexpr"})));
+  };
+  if (kind == "AEXPR_OP") return make({Kind::sign, sign}, false);
+  if (kind == "AEXPR_IN") return make({Kind::in}, sign == "<>");
+  if ((kind == "AEXPR_OP_ANY" && sign == "=") || (kind == "AEXPR_OP_ALL" && sign == "<>"))
+    return negated_if(sign == "<>", TH_TRY(read_array_test(node)));
+  if (kind == "AEXPR_LIKE") return make({Kind::like}, sign == "!~~");
+  if (kind == "AEXPR_NULLIF") return make({Kind::function, "nullif"}, false);
+  if (kind == "AEXPR_BETWEEN" || kind == "AEXPR_NOT_BETWEEN") return make({Kind::between}, kind.contains("NOT"));
+  if (kind == "AEXPR_DISTINCT" || kind == "AEXPR_NOT_DISTINCT") return make({Kind::is_distinct}, kind.contains("NOT"));
+  return beyond(kind);
+}
+
+Result<Syntax> ExpressionReader::read_function(const Tree& node) {
+  TH_TRY(allow_only(node, {"funcname", "funcformat", "args", "agg_star", "agg_distinct", "agg_filter", "over"}));
+  const std::string name = TH_TRY(name_at(node, "funcname"));
+  if (name == "timezone") return unsupported("AT TIME ZONE");
+  if (name == "like_escape") return unsupported("ESCAPE");
+  if (node.contains("agg_star") && name != "count") return beyond("A_Star");
+  std::shared_ptr<const Over> over;
+  if (node.contains("over")) over = std::make_shared<const Over>(TH_TRY(read_over(node.at("over"))));
+  return with({.kind = Kind::function,
+               .name = name,
+               .distinct = node.contains("agg_distinct"),
+               .filtered = node.contains("agg_filter"),
+               .over = std::move(over)},
+              node, {"args", "agg_filter"});
+}
+
+Result<Syntax> ExpressionReader::read_cast(const Tree& node) {
+  const Tree& type = node.at("typeName");
+  TH_TRY(allow_only(type, {"names", "typmods", "typemod"}));
+  const std::string name = TH_TRY(name_at(type, "names"));
+  Syntax cast = TH_TRY(with({Kind::cast, name}, node, {"arg"}));
+  if (name != "interval" || !type.contains("typmods")) return with(std::move(cast), type, {"typmods"});
+  // The grammar has a bit for each unit.
+  const std::map<int, const char*> units{{2, "month"},   {4, "year"},      {8, "day"},
+                                         {1024, "hour"}, {2048, "minute"}, {4096, "second"}};
+  const auto unit = units.find(type.value("/typmods/0/A_Const/ival/ival"_json_pointer, 0));
+  if (unit == units.end() || type.at("typmods").size() != 1) return unsupported("this kind of interval");
+  cast.owner = unit->second;
+  return cast;
+}
+
+Result<Syntax> ExpressionReader::read_choice(const Tree& node) {
+  Syntax choice = TH_TRY(with({node.contains("arg") ? Kind::choice_by : Kind::choice}, node, {"arg"}));
+  for (const Tree& branch : list_at(node, "args"))
+    choice = TH_TRY(with(std::move(choice), branch.at("CaseWhen"), {"expr", "result"}));
+  choice.args.push_back(TH_TRY(read_if_there(node, "defresult")).value_or(Syntax{Kind::word, "null"}));
+  return choice;
+}
+
+Result<Syntax> ExpressionReader::read_truth_test(const Tree& node) {
+  const std::string test = node.at("booltesttype");
+  Syntax syntax{test.ends_with("UNKNOWN") ? Kind::is_null : Kind::is_true};
+  syntax.args.push_back(negated_if(test.ends_with("FALSE"), TH_TRY(read(node.at("arg")))));
+  return negated_if(test.contains("_NOT_"), std::move(syntax));
+}
+
+// `x = ANY(ARRAY[1, 2])` and `x = ANY($1)` are lists.
+Result<Syntax> ExpressionReader::read_array_test(const Tree& node) {
+  const Tree& array = node.at("rexpr");
+  if (array.contains("ParamRef")) return with({Kind::in}, node, {"lexpr", "rexpr"});
+  if (!array.contains("A_ArrayExpr")) return unsupported("ANY or ALL of what is neither ARRAY[...] nor a parameter");
+  return with(TH_TRY(with({Kind::in}, node, {"lexpr"})), array.at("A_ArrayExpr"), {"elements"});
+}
+
+Result<Syntax> ExpressionReader::read_sublink(const Tree& node) {
+  const std::string kind = node.at("subLinkType");
+  Syntax link{.kind = Kind::in_select, .select = TH_TRY(read_subquery(node.at("subselect")))};
+  if (kind == "EXPR_SUBLINK" || kind == "EXISTS_SUBLINK") {
+    link.kind = kind == "EXPR_SUBLINK" ? Kind::scalar : Kind::exists;
+    return link;
+  }
+  const std::string sign = node.contains("operName") ? TH_TRY(name_at(node, "operName")) : "=";
+  const bool negated = kind == "ALL_SUBLINK" && sign == "<>";
+  if (!negated && kind != "ANY_SUBLINK") return beyond(kind);
+  if (!negated && sign != "=") return unsupported(sign + " ANY");
+  const Tree& subject = node.at("testexpr");
+  return negated_if(negated, TH_TRY(subject.contains("RowExpr") ? with(std::move(link), subject.at("RowExpr"), {"args"})
+                                                                : with(std::move(link), node, {"testexpr"})));
+}
+
+Result<std::vector<Syntax>> ExpressionReader::read_all(const Tree& object, const char* field) {
+  return TH_TRY(with({}, object, {field})).args;
+}
+
+Result<std::vector<SortClause>> ExpressionReader::read_sorts(const Tree& object, const char* field) {
+  std::vector<SortClause> sorts;
+  for (const Tree& clause : list_at(object, field)) {
+    const Tree& sort = clause.at("SortBy");
+    TH_TRY(allow_only(sort, {"node", "sortby_dir", "sortby_nulls"}));
+    Syntax value = TH_TRY(read(sort.at("node")));
+    sorts.push_back(
+        {std::move(value), sort.at("sortby_dir") == "SORTBY_DESC", sort.at("sortby_nulls") == "SORTBY_NULLS_FIRST"});
+  }
+  return sorts;
+}
+
+}  // namespace th::query::parse_tree

@@ -1,0 +1,216 @@
+#include "query/sql/select_reader.h"
+
+#include <absl/strings/match.h>
+
+#include <ranges>
+
+#include "ingest/formats/bad_input.h"
+#include "query/sql/expression_reader.h"
+#include "query/sql/refusal.h"
+
+namespace th::query::parse_tree {
+namespace {
+
+using Shared = std::shared_ptr<const Select>;
+
+// The bits of a window's frameOptions. Those of its end are twice those of its start.
+constexpr unsigned kFrameIsWritten = 0x1;
+constexpr unsigned kFrameOfRows = 0x4;
+constexpr unsigned kFrameOfGroups = 0x8;
+constexpr unsigned kUnboundedPreceding = 0x20;
+constexpr unsigned kUnboundedFollowing = 0x80;
+constexpr unsigned kOffsetPreceding = 0x800;
+constexpr unsigned kFirstExclusion = 0x8000;
+
+Select all_of(std::vector<Shared> branches) {
+  return {.items = {{{Syntax::Kind::star}}}, .from = {{.selects = std::move(branches)}}};
+}
+
+class SelectReader final : public ExpressionReader {
+ public:
+  Result<Statement::Parsed> run(const Tree& node) && {
+    Shared select = TH_TRY(read_subquery(node));
+    return Statement::Parsed{std::move(select), std::move(tables_)};
+  }
+
+ private:
+  Result<Shared> read_subquery(const Tree& node) override {
+    if (!node.contains("SelectStmt")) return unsupported("a statement other than SELECT");
+    return read_nested(node.at("SelectStmt"));
+  }
+
+  Result<Shared> read_nested(const Tree& node) {
+    if (depth_ == kMostDepth) return bad_sql("selects and their expressions may be {} deep", kMostDepth);
+    ++depth_;
+    const std::size_t named = named_.size();
+    const auto windows = std::exchange(windows_, list_at(node, "windowClause"));
+    Select select = TH_TRY(read_select(node));
+    windows_ = windows;
+    named_.resize(named);
+    --depth_;
+    return std::make_shared<const Select>(std::move(select));
+  }
+
+  Result<Select> read_select(const Tree& node) {
+    TH_TRY(allow_only(node, {"distinctClause", "targetList", "fromClause", "whereClause", "groupClause", "havingClause",
+                             "windowClause", "sortClause", "limitOffset", "limitCount", "limitOption", "withClause",
+                             "valuesLists", "op", "all", "larg", "rarg"}));
+    if (node.at("limitOption") == "LIMIT_OPTION_WITH_TIES") return unsupported("WITH TIES");
+    if (node.contains("withClause")) TH_TRY(read_with(node.at("withClause")));
+    Select select = TH_TRY(node.contains("larg")          ? read_union(node)
+                           : node.contains("valuesLists") ? read_values(node)
+                                                          : read_clauses(node));
+    select.sorts = TH_TRY(read_sorts(node, "sortClause"));
+    select.limit = TH_TRY(read_if_there(node, "limitCount"));
+    select.offset = TH_TRY(read_if_there(node, "limitOffset"));
+    return select;
+  }
+
+  Result<Select> read_clauses(const Tree& node) {
+    Select select{.distinct = node.contains("distinctClause")};
+    if (select.distinct && !node.at("distinctClause").at(0).empty()) return unsupported("DISTINCT ON");
+    for (const Tree& item : list_at(node, "fromClause")) TH_TRY(read_joins(item, select.from));
+    for (const Tree& target : list_at(node, "targetList")) {
+      const Tree& item = target.at("ResTarget");
+      Syntax value = TH_TRY(read(item.at("val")));
+      select.items.push_back({std::move(value), item.value("name", "")});
+    }
+    select.groups = TH_TRY(read_all(node, "groupClause"));
+    select.where = TH_TRY(read_if_there(node, "whereClause"));
+    select.having = TH_TRY(read_if_there(node, "havingClause"));
+    return select;
+  }
+
+  // A chain of like unions becomes one list.
+  Result<Select> read_union(const Tree& node) {
+    if (node.at("op") != "SETOP_UNION") return beyond(node.at("op"));
+    const auto goes_on = [&](const Tree& left) {
+      return left.at("op") == "SETOP_UNION" && left.contains("all") == node.contains("all") &&
+             allow_only(left, {"op", "all", "larg", "rarg", "limitOption"});
+    };
+    std::vector<const Tree*> links{&node};
+    while (goes_on(links.back()->at("larg"))) links.push_back(&links.back()->at("larg"));
+    std::vector<Shared> branches{TH_TRY(read_nested(links.back()->at("larg")))};
+    for (const Tree* link : links | std::views::reverse) branches.push_back(TH_TRY(read_nested(link->at("rarg"))));
+    Select select = all_of(std::move(branches));
+    select.distinct = !node.contains("all");
+    return select;
+  }
+
+  Result<Select> read_values(const Tree& node) {
+    std::vector<Shared> branches;
+    for (const Tree& list : list_at(node, "valuesLists")) {
+      Select row;
+      for (Syntax& value : TH_TRY(read_all(list.at("List"), "items"))) row.items.push_back({std::move(value)});
+      branches.push_back(std::make_shared<const Select>(std::move(row)));
+    }
+    return all_of(std::move(branches));
+  }
+
+  Result<> read_with(const Tree& clause) {
+    TH_TRY(allow_only(clause, {"ctes"}));
+    for (const Tree& each : list_at(clause, "ctes")) {
+      const Tree& named = each.at("CommonTableExpr");
+      TH_TRY(allow_only(named, {"ctename", "aliascolnames", "ctematerialized", "ctequery"}));
+      From from{.alias = named.at("ctename")};
+      from.selects.push_back(TH_TRY(read_subquery(named.at("ctequery"))));
+      from.column_names = TH_TRY(texts_at(named, "aliascolnames"));
+      named_.push_back(std::move(from));
+    }
+    return {};
+  }
+
+  Result<> read_joins(const Tree& item, std::vector<From>& tables) {
+    std::vector<const Tree*> joins;
+    const Tree* first = &item;
+    while (first->contains("JoinExpr")) first = &joins.emplace_back(&first->at("JoinExpr"))->at("larg");
+    tables.push_back(TH_TRY(read_table(*first)));
+    for (const Tree* join : joins | std::views::reverse) {
+      TH_TRY(allow_only(*join, {"jointype", "larg", "rarg", "quals", "usingClause"}));
+      const std::string kind = join->at("jointype");
+      if (kind != "JOIN_INNER" && kind != "JOIN_LEFT") return beyond(kind);
+      From table = TH_TRY(read_table(join->at("rarg")));
+      table.join = kind == "JOIN_LEFT" ? From::Join::left : From::Join::inner;
+      table.on = TH_TRY(read_if_there(*join, "quals"));
+      table.using_names = TH_TRY(texts_at(*join, "usingClause"));
+      tables.push_back(std::move(table));
+    }
+    return {};
+  }
+
+  Result<From> read_table(const Tree& item) {
+    const bool is_select = item.contains("RangeSubselect");
+    const Tree& node = *TH_TRY(open(item, is_select ? "RangeSubselect" : "RangeVar"));
+    TH_TRY(allow_only(node, {"subquery", "schemaname", "relname", "alias", "inh", "relpersistence"}));
+    From from = is_select ? From() : find_named({node.value("schemaname", ""), node.at("relname")});
+    if (is_select) from.selects.push_back(TH_TRY(read_subquery(node.at("subquery"))));
+    if (!node.contains("alias")) return from;
+    from.alias = node.at("alias").at("aliasname");
+    const std::vector<std::string> names = TH_TRY(texts_at(node.at("alias"), "colnames"));
+    from.column_names.resize(std::max(from.column_names.size(), names.size()));
+    std::ranges::copy(names, from.column_names.begin());
+    return from;
+  }
+
+  From find_named(TableName table) {
+    for (const From& named : named_ | std::views::reverse) {
+      if (table.schema.empty() && absl::EqualsIgnoreCase(named.alias, table.name)) return named;
+    }
+    if (table.schema == "public") table.schema.clear();
+    tables_.push_back(table);
+    return {.table = table, .alias = table.name};
+  }
+
+  Result<Over> read_over(const Tree& window) override {
+    if (!window.contains("name")) return read_window(window, windows_);
+    return read_named_window(window.at("name"), windows_);
+  }
+
+  // A window may build only on those before it.
+  Result<Over> read_named_window(const std::string& name, std::span<const Tree> among) {
+    for (std::size_t at = 0; at < among.size(); ++at) {
+      if (const Tree& window = among[at].at("WindowDef"); window.at("name") == name) {
+        const auto windows = std::exchange(windows_, {});
+        Result<Over> over = read_window(window, among.first(at));
+        windows_ = windows;
+        return over;
+      }
+    }
+    return bad_sql("there is no window named {}", quoted_text(name));
+  }
+
+  Result<Over> read_window(const Tree& window, std::span<const Tree> among) {
+    Over over;
+    if (window.contains("refname")) {
+      over = TH_TRY(read_named_window(window.at("refname"), among));
+      if (window.contains("partitionClause") || (window.contains("orderClause") && !over.sorts.empty()))
+        return bad_sql("a window cannot change the PARTITION BY or ORDER BY of the one that it names");
+    }
+    if (window.contains("partitionClause")) over.partitions = TH_TRY(read_all(window, "partitionClause"));
+    if (window.contains("orderClause")) over.sorts = TH_TRY(read_sorts(window, "orderClause"));
+    const unsigned options = window.value("frameOptions", 0U);
+    if (window.contains("refname") && (options & kFrameIsWritten) == 0) return over;
+    if ((options & kFrameOfGroups) != 0) return unsupported("a frame of GROUPS");
+    if (options >= kFirstExclusion) return unsupported("EXCLUDE in a frame");
+    over.by_rows = (options & kFrameOfRows) != 0;
+    over.start = TH_TRY(read_edge(window, options, "startOffset"));
+    over.end = TH_TRY(read_edge(window, options / 2, "endOffset"));
+    return over;
+  }
+
+  Result<Over::Edge> read_edge(const Tree& window, unsigned options, const char* field) {
+    std::optional<Syntax> offset = TH_TRY(read_if_there(window, field));
+    return Over::Edge{(options & (kUnboundedPreceding | kUnboundedFollowing)) != 0, (options & kOffsetPreceding) != 0,
+                      std::move(offset)};
+  }
+
+  std::vector<From> named_;        // By WITH, in the selects that are being read.
+  std::span<const Tree> windows_;  // Of the innermost.
+  std::vector<TableName> tables_;
+};
+
+}  // namespace
+
+Result<Statement::Parsed> read_statement(const Tree& node) { return SelectReader().run(node); }
+
+}  // namespace th::query::parse_tree
