@@ -12,7 +12,7 @@ namespace {
 using Level = Index::Level;
 
 // Of Limits::block_rows. To scan a smaller block costs little more than an edge.
-constexpr std::uint32_t kSummedFromOneIn = 64;
+constexpr std::uint32_t kSummedFromOneIn = 256;
 constexpr std::uint32_t kFiledFromOneIn = 16;
 
 std::uint64_t name_of(const rows::Segment* block) { return block->block->summary().sum; }
@@ -51,11 +51,13 @@ std::uint64_t Agenda::add_above(Level level, std::vector<std::uint64_t> members)
 
 std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes) {
   const Node* const node = index.find(entry.level, entry.name);
-  if (node == nullptr) return {recipes.begin(), recipes.end()};
+  const std::span<const Series> made = node != nullptr ? node->series : std::span<const Series>();
   std::vector<Recipe> lacked;
-  for (auto series = node->series.begin(); const Recipe& recipe : recipes) {
-    while (series != node->series.end() && series->family < recipe.id) ++series;
-    if (series == node->series.end() || series->family != recipe.id || (series->file && !series->is_usable()))
+  for (auto series = made.begin(); const Recipe& recipe : recipes) {
+    // A top's record would cost more than the rows.
+    if (entry.in_memory && recipe.layout != nullptr && entry.block->summary().rows < recipe.layout->cells()) continue;
+    while (series != made.end() && series->family < recipe.id) ++series;
+    if (series == made.end() || series->family != recipe.id || (series->file && !series->is_usable()))
       lacked.push_back(recipe);
   }
   return lacked;

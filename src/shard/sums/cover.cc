@@ -25,7 +25,7 @@ std::vector<Part> gather(const Index& index, Level level, std::vector<Part> part
   for (Part& part : parts) unclaimed.try_emplace(name_of(part), &part);
   std::vector<Part> above;
   for (const auto& [name, node] : index.at(level)) {
-    Part own{.node = node.get(), .is_whole = true, .is_clean = true};
+    Part own{.node = node.get(), .level = level, .is_whole = true, .is_clean = true};
     own.members.reserve(node->members.size());
     for (const std::uint64_t member_name : node->members) {
       const auto found = unclaimed.extract(member_name);

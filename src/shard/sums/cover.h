@@ -14,9 +14,10 @@ struct Part {
   rows::Range orders;
   std::uint64_t rows = 0;
   std::uint32_t first_row = 0;  // Of a block. Those before it have expired.
-  bool is_scanned = false;      // Its dead rows are not in Cover::removed, so no sums of it may be used.
-  bool is_whole = false;        // The version has all that its series count, but for the rows of Cover::removed.
-  bool is_clean = false;        // It has no dead row either.
+  Index::Level level = Index::Level::block;
+  bool is_scanned = false;  // Its dead rows are not in Cover::removed, so no sums of it may be used.
+  bool is_whole = false;    // The version has all that its series count, but for the rows of Cover::removed.
+  bool is_clean = false;    // It has no dead row either.
 };
 
 // An index, matched to one layout of its table. Each block of the layout is in it once. Immutable.

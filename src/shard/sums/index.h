@@ -11,8 +11,11 @@ namespace th::sums {
 struct Node {
   // Null unless a making has been tried.
   const Series* find(std::uint64_t family) const {
-    const auto found = std::ranges::lower_bound(series, family, {}, &Series::family);
-    return found != series.end() && found->family == family ? &*found : nullptr;
+    // Nearly all nodes have the same families, and a search would miss the CPU's cache five times.
+    thread_local std::size_t place = 0;
+    if (place >= series.size() || series[place].family != family)
+      place = std::ranges::lower_bound(series, family, {}, &Series::family) - series.begin();
+    return place < series.size() && series[place].family == family ? &series[place] : nullptr;
   }
   // Null unless it can be read.
   const Series* usable(std::uint64_t family) const {

@@ -17,6 +17,7 @@ using Mask = std::vector<std::uint64_t>;
 constexpr std::uint32_t kSteps = 64;
 constexpr std::uint32_t kStepsOfATop = 32;
 constexpr std::uint32_t kStepsOfAFilteredTop = 16;
+constexpr std::uint32_t kUsualBlockRows = 131072;
 constexpr std::uint32_t kLeastStepRows = 2;
 // So that a series takes about a byte a row at most.
 constexpr std::size_t kRowsOfACell = 4;
@@ -101,14 +102,17 @@ class FunctionPass final : EmitSink {
     std::vector<Totals> steps;
   };
 
+  // A small `block_rows` scales all sizes down.
+  std::size_t scaled(std::size_t rows) const {
+    return rows * std::min(limits_.block_rows, kUsualBlockRows) / kUsualBlockRows;
+  }
+
   std::uint8_t shift_for(const Recipe& recipe) const {
     const bool is_filtered = !recipe.job().inputs[0].filters.empty();
     const bool has_tops = layout_ != nullptr && layout_->cells() > 0;
     const std::uint32_t steps = !has_tops ? kSteps : is_filtered ? kStepsOfAFilteredTop : kStepsOfATop;
     const std::size_t usual = recipe.family->by_blocks ? block_.rows() : limits_.block_rows / steps;
-    // A small `block_rows` scales all sizes down.
-    const std::size_t for_cells = (cells_.size() * kRowsOfACell + (has_tops ? layout_->cells() : 0)) *
-                                  std::min(limits_.block_rows, Limits().block_rows) / Limits().block_rows;
+    const std::size_t for_cells = scaled(cells_.size() * kRowsOfACell + (has_tops ? layout_->cells() : 0));
     const std::size_t rows = std::min<std::size_t>(std::max(usual, for_cells), block_.rows());
     return std::bit_width(std::max<std::size_t>(rows, kLeastStepRows) - 1);
   }

@@ -1,8 +1,59 @@
 #include "shard/sums/peak_search.h"
 
+#include <forward_list>
+
 #include "base/check.h"
 
 namespace th::sums {
+
+namespace {
+
+// The peaks of the members of a node that has a span.
+struct Opened {
+  const Part* part;
+  PeakTable table;  // Empty if the node was passed over.
+};
+
+bool may_beat(const Part& part, std::span<const Opened> opened, const PeakCells& peaks) {
+  return std::ranges::none_of(opened, [&](const Opened& above) {
+    const std::span members(above.part->members);
+    return std::less_equal()(members.data(), &part) && std::less()(&part, std::to_address(members.end())) &&
+           !above.table.beats(&part - members.data(), peaks);
+  });
+}
+
+}  // namespace
+
+void SeenPeaks::take(const WindowPlan::Span& span, const PeakTable& table) {
+  table.raise(span.members, of(span.role));
+  table.raise(span.sure, sure);
+  const std::vector<Part>& members = span.part->members;
+  for (std::uint32_t at = span.members.begin; !members.empty() && at < span.members.end; ++at) {
+    const std::uint32_t first = at;
+    while (at < span.members.end && members[at].is_clean) ++at;
+    if (first < at) table.raise({first, at}, sure);
+  }
+}
+
+Result<> SeenPeaks::read(std::span<const WindowPlan> plans, const Cells& cells, SeriesReader& reader) {
+  std::vector<absl::InlinedVector<Opened, 4>> opened(plans.size());
+  std::forward_list<Bytes> buffers;
+  for (const Index::Level level : {Index::Level::crown, Index::Level::stretch, Index::Level::block}) {
+    for (std::size_t shard = 0; shard < plans.size(); ++shard) {
+      for (const WindowPlan::Span& span : plans[shard].spans) {
+        if (span.part->level != level) continue;
+        PeakTable table({}, {});
+        grow_to(cells.peaks());
+        if (may_beat(*span.part, opened[shard], claimed))
+          table = TH_TRY(reader.peaks(*span.series, buffers.emplace_front()));
+        grow_to(cells.peaks());
+        take(span, table);
+        if (level != Index::Level::block) opened[shard].push_back({span.part, table});
+      }
+    }
+  }
+  return {};
+}
 
 struct PeakSearch::Walk {
   std::uint64_t family;

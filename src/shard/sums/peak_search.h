@@ -8,6 +8,9 @@ namespace th::sums {
 struct SeenPeaks {
   PeakCells& of(Role role) { return role == Role::live ? sure : role == Role::counted ? claimed : gone; }
   void grow_to(std::size_t cells);
+  // Takes those of the plans' spans, from the crown down. It passes over the span of a member that beats no claim.
+  Result<> read(std::span<const WindowPlan> plans, const Cells& cells, SeriesReader& reader);
+  void take(const WindowPlan::Span& span, const PeakTable& table);
 
   PeakCells sure;
   PeakCells claimed;

@@ -75,25 +75,10 @@ Result<Reading::Cost> Reading::plan() {
   return cost;
 }
 
-Result<> Reading::read_peaks(const WindowPlan::Span& span) {
-  const PeakTable table = TH_TRY(reader_->peaks(*span.series, buffer_));
-  peaks_.grow_to(cells_.peaks());
-  table.raise(span.members, peaks_.of(span.role));
-  table.raise(span.sure, peaks_.sure);
-  const std::vector<Part>& members = span.part->members;
-  for (std::uint32_t at = span.members.begin; !members.empty() && at < span.members.end; ++at) {
-    const std::uint32_t first = at;
-    while (at < span.members.end && members[at].is_clean) ++at;
-    if (first < at) table.raise({first, at}, peaks_.sure);
-  }
-  return {};
-}
-
 Result<> Reading::read_spans(std::size_t shard) {
   TopCells* const tops = tops_ ? &tops_->cells(shard) : nullptr;
   for (const WindowPlan::Span& span : plans_[shard].spans) {
-    tallied_[shard].rows += TH_TRY(reader_->add(*span.series, span.members, sign_of(span.role), sums_, tops));
-    if (cells_.has_peaks()) TH_TRY(read_peaks(span));
+    tallied_[shard].rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops));
   }
   charge(shard);
   return {};
@@ -200,6 +185,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
 
 Result<std::optional<OrderRun::Outcome>> Reading::run() {
   for (std::size_t shard = 0; shard < plans_.size(); ++shard) TH_TRY(read_spans(shard));
+  if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
   if (!misses_.empty()) return std::nullopt;
   const PeakCells peaks = TH_TRY(settle_peaks());

@@ -40,7 +40,6 @@ class Reading final : RowSource, EmitSink {
   Edges::Tag tag_of(std::size_t shard, Role role) const;
   Result<> plan_shard(std::size_t shard);
   Result<> read_spans(std::size_t shard);
-  Result<> read_peaks(const WindowPlan::Span& span);
   Result<> read_edges();
   Result<> run_function();
   Result<PeakCells> settle_peaks();
@@ -71,7 +70,6 @@ class Reading final : RowSource, EmitSink {
   PeakCells* searched_ = nullptr;  // If set, only the peaks of rows count, and go here.
   SumCells sums_;
   SeenPeaks peaks_;
-  Bytes buffer_;
 };
 
 }  // namespace th::sums

@@ -238,7 +238,7 @@ Result<std::int64_t> SeriesReader::add_prefix(const Series& series, std::uint32_
 
 Result<std::int64_t> SeriesReader::add(const Series& series, rows::Run members, int sign, SumCells& sums,
                                        TopCells* tops) {
-  if (members.end > series.place.members) return damaged(series);
+  if (std::max(members.begin, members.end) > series.place.members) return damaged(series);
   const std::int64_t rows = TH_TRY(add_prefix(series, members.end, sign, sums, tops));
   return rows + TH_TRY(add_prefix(series, members.begin, -sign, sums, tops));
 }

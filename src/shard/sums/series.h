@@ -120,7 +120,7 @@ class SeriesReader {
   SeriesReader(Cells& cells, rows::OpenFiles& files, rows::Misses* misses)
       : cells_(cells), files_(files), misses_(misses) {}
 
-  // Adds or subtracts the sums of these members, and returns their rows. `tops` may be null.
+  // Adds or subtracts the record `end` less the record `begin`, and returns its rows. `tops` may be null.
   Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops);
   // The table lies in `buffer`. It is empty after a miss.
   Result<PeakTable> peaks(const Series& series, Bytes& buffer);

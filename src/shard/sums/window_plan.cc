@@ -62,8 +62,8 @@ class Planner {
     const Run steps{step_from(cut->stored.begin), step_from(cut->stored.end)};
     const Run inside = between(steps.begin + (cut->before.size() > 0 ? step_from(cut->before.size()) : 0),
                                cut->after.size() > 0 ? cut->after.begin >> series->place.step_shift : steps.end);
-    plan_.spans.push_back(
-        {&part, series, steps, is_removed ? Role::subtracted : Role::counted, role == Role::live ? inside : Run()});
+    plan_.spans.push_back({&part, series, steps, is_removed ? Role::subtracted : Role::counted, steps,
+                           role == Role::live ? inside : Run()});
     plan_.summed_rows += cut->stored.size();
     for (const Run rows : cut->missing) add_edge(block, rows, window_, role);
     const Role undone = is_removed ? Role::restored : Role::subtracted;
@@ -100,13 +100,24 @@ class Planner {
       for (; series != nullptr && run.end < part.members.size() && is_inside(part.members[run.end]); ++run.end)
         plan_.summed_rows += part.members[run.end].rows;
       if (run.size() > 0) {
-        plan_.spans.push_back({&part, series, run, Role::counted});
+        add_span({&part, series, run, Role::counted});
       } else {
         TH_TRY(add(part.members[run.end++]));
       }
       at = run.end;
     }
     return {};
+  }
+
+  // If the member before it has a span up to its end, the record before that member spares reading its last one.
+  void add_span(WindowPlan::Span span) {
+    if (WindowPlan::Span* const last = plan_.spans.empty() ? nullptr : &plan_.spans.back();
+        last != nullptr && span.members.begin > 0 && last->part == &span.part->members[span.members.begin - 1] &&
+        last->summed.end == last->series->place.members) {
+      last->summed.end = 0;
+      --span.summed.begin;
+    }
+    plan_.spans.push_back(span);
   }
 
   void add_edge(const rows::Block& block, Run rows, Range orders, Role role, const rows::RowSet* skipped = nullptr) {

@@ -26,8 +26,9 @@ struct WindowPlan {
     const Part* part;
     const Series* series;
     rows::Run members;
-    Role role;            // `counted` or `subtracted`.
-    rows::Run sure = {};  // Of a block: the steps whose rows are all live and in the window.
+    Role role;                   // `counted` or `subtracted`.
+    rows::Run summed = members;  // Their sums are those of the record `end`, less those of the record `begin`.
+    rows::Run sure = {};         // Of a block: the steps whose rows are all live and in the window.
   };
 
   // The rows of a run whose orders are in a range.
