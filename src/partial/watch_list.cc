@@ -75,8 +75,9 @@ void WatchList::place(std::span<const std::int64_t> keys, std::uint32_t* __restr
   for (std::size_t at = 0; at < keys.size(); ++at) {
     const std::uint64_t hash = static_cast<std::uint64_t>(keys[at]) * seed_;
     const Entry& entry = entries[hash * pilots[hash >> group_shift_] >> entry_shift_];
-    const std::uint32_t own = entry.slot | (0U - static_cast<std::uint32_t>(entry.id != keys[at]));
-    slots[at] = std::min(own, size_ + bucket_of(keys[at], bucket_bits_));
+    std::uint32_t is_other = 0U - static_cast<std::uint32_t>(entry.id != keys[at]);
+    asm("" : "+r"(is_other));  // Otherwise the compiler branches on this coin toss.
+    slots[at] = std::min(entry.slot | is_other, size_ + bucket_of(keys[at], bucket_bits_));
   }
 }
 
