@@ -44,6 +44,9 @@ class Pair:
     def follow(self, *flags: object) -> contextlib.AbstractContextManager[Follower]:
         return following(self.cluster, self.name, self.server.url, *flags)
 
+    def read(self, account: int) -> Any:
+        return self.cluster.retrying("GET", f"/v1/tables/{self.name}/rows?key={account}").ok()
+
     def refusal(self, *flags: object) -> str:
         with self.follow(*flags) as follower:
             return follower.failure()
@@ -98,3 +101,9 @@ def migrated_unwatched(cluster: Cluster, server: Postgres, definition: str, migr
         follower.await_following()
     pair.run(migration)
     return pair
+
+
+def spare_node(cluster: Cluster) -> int:
+    """One that a follower needs only for the rows that it holds."""
+    needed = {1, cluster.status()["catalog"]["leader"]}
+    return next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)

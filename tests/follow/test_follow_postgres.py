@@ -6,14 +6,13 @@ import random
 import shlex
 import signal
 from pathlib import Path
-from typing import Any
 
 import pytest
 from conftest import StartCluster
 from exports import EVERY_TYPE, draw_row, example, run_line, without_times
 from feeds import MOVING, PostgresFeed, stored
 from harness import Cluster, eventually
-from pairs import NOTED, Pair, server
+from pairs import NOTED, Pair, server, spare_node
 from servers import Postgres, following, rejects_in, report_of
 
 __all__ = ["server"]
@@ -153,23 +152,18 @@ def test_a_table_that_is_swapped_for_another_stops_it(cluster: Cluster, server: 
 def test_a_move_waits_for_a_partition_that_is_away(start_cluster: StartCluster, server: Postgres) -> None:
     cluster = start_cluster(nodes=4, replicas=1)
     pair = Pair(cluster, server)
-
-    def read(account: int) -> Any:
-        return cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()
-
     with pair.follow() as follower:
         follower.await_following()
-        needed = {1, cluster.status()["catalog"]["leader"]}
-        away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
-        nodes = {account: read(account)["node"] for account in range(60)}
+        away = spare_node(cluster)
+        nodes = {account: pair.read(account)["node"] for account in range(60)}
         stuck = next(account for account in nodes if nodes[account] == away)
         free, goal = [account for account in nodes if nodes[account] != away][:2]
         pair.run(f"insert into $ values (1, {stuck}, 1), (2, {free}, 1)")
         pair.await_equal(follower)
         cluster.pause(away)
         pair.run(f"begin; update $ set account = {goal} where id = 2; update $ set account = {goal}; commit")
-        follower.until(lambda: read(free)["rows"] == [])
-        assert {len(read(goal)["rows"]) for _ in range(20)} <= {0, 2}
+        follower.until(lambda: pair.read(free)["rows"] == [])
+        assert {len(pair.read(goal)["rows"]) for _ in range(20)} <= {0, 2}
         cluster.resume(away)
         pair.await_equal(follower)
 

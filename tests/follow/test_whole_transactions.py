@@ -4,13 +4,12 @@ import shlex
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 import pytest
 from conftest import StartCluster
 from feeds import stored
 from harness import PATIENCE_S, Cluster
-from pairs import PLAIN, TWO_ROWS, Pair, server
+from pairs import PLAIN, TWO_ROWS, Pair, server, spare_node
 from relay import relay
 from servers import Postgres, rejects_in
 
@@ -145,18 +144,13 @@ def test_the_end_serves_no_half_that_it_cannot_complete(cluster: Cluster, server
 def test_the_end_completes_a_batch_that_some_partitions_lack(start_cluster: StartCluster, server: Postgres) -> None:
     cluster = start_cluster(nodes=4, replicas=1)
     pair = Pair(cluster, server)
-
-    def read(account: int) -> Any:
-        return cluster.retrying("GET", f"/v1/tables/{pair.name}/rows?key={account}").ok()
-
     with pair.follow() as follower:
         follower.await_following()
-        needed = {1, cluster.status()["catalog"]["leader"]}
-        away = next(n for n in cluster.ids if n not in needed and cluster.metric("source_lag_seconds", n) == 0)
-        free = next(account for account in range(60) if read(account)["node"] != away)
+        away = spare_node(cluster)
+        free = next(account for account in range(60) if pair.read(account)["node"] != away)
         cluster.kill(away)
         pair.run("insert into $ select n, n, 1 from generate_series(0, 59) n")
-        follower.until(lambda: read(free)["rows"])
+        follower.until(lambda: pair.read(free)["rows"])
         follower.kill()
     cluster.kill(1)  # It would go on sending the batch.
     cluster.start(1)
