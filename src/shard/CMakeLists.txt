@@ -9,3 +9,6 @@ target_compile_definitions(shard_test PRIVATE TH_SALES_NATIVE="${guest}.so")
 th_fuzzer(slice_format th_shard)
 th_fuzzer(series th_shard)
 th_fuzzer(top th_shard)
+
+add_executable(top_bench EXCLUDE_FROM_ALL sums/top_bench.cc)
+target_link_libraries(top_bench PRIVATE th_shard)
