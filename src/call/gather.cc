@@ -2,9 +2,20 @@
 
 #include "base/check.h"
 #include "base/ensure.h"
+#include "base/metrics.h"
+#include "partial/focus.h"
 #include "partial/tallies.h"
 
 namespace th {
+namespace {
+
+void count_rerun(Env& env, const disclosure::Focus& focus) {
+  const char* const wanted = focus.wants_tallies ? "tallies" : focus.openings.empty() ? "keys" : "buckets";
+  env.metrics.counter("top_reruns_total", "Plans that ran again since sketches proved no top", {{"for", wanted}})
+      .Increment();
+}
+
+}  // namespace
 
 Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
                Offload offload, Done<Combiner::Finished> done)
@@ -48,6 +59,7 @@ void Gather::on_step(Result<Combiner::Step> step) {
   if (!step) {
     can_never_fit_ = work_->combiner.can_never_fit();
     next_forecast_ = work_->combiner.next_forecast();
+    if (next_forecast_) count_rerun(env_, focus_of(*next_forecast_));
     return done_(std::unexpected(std::move(step).error()));
   }
   if (auto* finished = std::get_if<Combiner::Finished>(&*step)) return done_(std::move(*finished));
