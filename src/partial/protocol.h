@@ -57,18 +57,12 @@ inline constexpr Level kSketchLevel = 3;
 // Bounds the keys of a ranked tally that some hosts have from stored sums. They keep nothing, and answer no question.
 // Sketches of one edition add up place by place. See docs/formats/partials.md.
 struct TopSketch {
-  // Of one partition of a local top: the most that a key can score which the reply leaves out.
-  struct Ceiling {
-    std::uint32_t partition = 0;
-    std::uint64_t score = 0;
-    bool operator==(const Ceiling&) const = default;
-  };
-
   std::uint32_t tally = 0;
   std::uint32_t hosts = 1;
-  std::vector<Ceiling> ceilings;  // A local top has nothing else, and its best keys are in the reply's partial.
+  std::uint64_t edition = 0;  // Of the WatchList.
+  // A local top has nothing but this: the most that a key can score which the reply's partial leaves out.
+  std::int64_t ceiling = 0;
 
-  std::uint64_t edition = 0;       // Of the WatchList.
   Bytes keys;                      // The watched ones, as in Ask::named. Most hosts leave them out.
   std::vector<std::int64_t> sums;  // Of the watched keys, one column after another.
   // For each bucket, the positive scores of the other keys. See cell_loops.h.
@@ -181,8 +175,8 @@ struct Lead {
 struct Opening {
   std::uint32_t tally = 0;
   std::uint32_t bucket_bits = 0;
-  std::vector<std::uint32_t> buckets;     // Of a spanning top. They ascend.
-  std::vector<std::uint32_t> partitions;  // Of a local one. They ascend.
+  std::vector<std::uint32_t> buckets;  // Of a spanning top.
+  std::int64_t floor = 0;              // A local one opens the buckets that reach this.
 
   bool operator==(const Opening&) const = default;
 };

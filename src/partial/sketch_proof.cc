@@ -160,8 +160,8 @@ class Weighing {
     for (const auto& [position, sum] : intake_.sketches()) {
       MergedTally& known = intake_.merged().tallies()[position];
       if (sum.overflows() || asked_.wants_tallies) return Focus{.wants_tallies = true};
-      TH_TRY(known.header().ranking == abi::Ranking::local ? weigh_local(position, sum, known)
-                                                           : weigh_spanning(position, sum, known));
+      const bool is_local = known.header().ranking == abi::Ranking::local;
+      is_local ? weigh_local(position, sum, known) : TH_TRY(weigh_spanning(position, sum, known));
     }
     if (next_.wants_tallies) TH_PROBE("sketch.gave_up");
     if (next_.wants_tallies) return Focus{.wants_tallies = true};
@@ -176,19 +176,12 @@ class Weighing {
     next_.openings.emplace_back(std::move(opening)).tally = position;
   }
 
-  Result<> weigh_local(std::uint32_t position, const SketchSum& sum, const MergedTally& known) {
-    // A sketch leaves out the keys without a positive score.
-    const Int128 bar = std::max<Int128>(bar_of(known), 0);
-    next_.wants_tallies |= bar == 0;
-    Opening opening;
-    bool is_proved = true;
-    for (const auto [partition, score] : sum.ceilings()) {
-      is_proved &= score < bar;
-      if (score >= near(bar)) opening.partitions.push_back(partition);
-    }
-    std::ranges::sort(opening.partitions);
-    if (!is_proved) open(position, std::move(opening));
-    return {};
+  void weigh_local(std::uint32_t position, const SketchSum& sum, const MergedTally& known) {
+    const Int128 bar = bar_of(known);
+    if (bar > sum.ceiling()) return;
+    // A host does not know which of its watched keys without a positive score have rows.
+    next_.wants_tallies |= bar <= 0;
+    open(position, {.floor = static_cast<std::int64_t>(near(std::max<Int128>(bar, 0)))});
   }
 
   Result<> weigh_spanning(std::uint32_t position, const SketchSum& sum, MergedTally& known) {

@@ -8,7 +8,7 @@ namespace th {
 // The coordinator's verdict on the sketches of all first replies. It gives nothing if the proof can go on, and else the
 // focus under which to run the plan again.
 //
-// A local top stands if its last winner is above the ceiling of every partition. The sketches of a spanning one become
+// A local top stands if its last winner is above every ceiling. The sketches of a spanning one become
 // one more source of its Evidence, after the replies: that tells the watched keys, and its `next` is the highest
 // bucket.
 //

@@ -24,7 +24,7 @@ bool can_sketch(const abi::TallyView& tally) {
 Result<> SketchSum::add(const TopSketch& sketch) {
   if (sketch.hosts > kMostHosts || (hosts_ += sketch.hosts) > kMostHosts) return bad_answer();
   overflows_ |= sketch.overflows;
-  if (is_local_) ceilings_.insert(ceilings_.end(), sketch.ceilings.begin(), sketch.ceilings.end());
+  ceiling_ = std::max(ceiling_, sketch.ceiling);
   if (is_local_ || overflows_) return {};
 
   if (!std::has_single_bit(sketch.buckets.size()) || sketch.buckets.size() > 1U << kMostBucketBits ||
@@ -57,7 +57,7 @@ Result<> SketchSum::add_to(Edition& edition, const TopSketch& sketch) {
 
 void SketchSum::write(std::uint32_t position, std::vector<TopSketch>& out) const {
   if (is_local_ || overflows_) {
-    out.push_back({.tally = position, .hosts = hosts_, .ceilings = ceilings_, .overflows = overflows_});
+    out.push_back({.tally = position, .hosts = hosts_, .ceiling = ceiling_, .overflows = overflows_});
     return;
   }
   for (const Edition& edition : editions_) {

@@ -32,7 +32,7 @@ class SketchSum {
   std::uint32_t hosts() const { return hosts_; }
   bool overflows() const { return overflows_; }
   std::span<const Edition> editions() const { return editions_; }
-  std::span<const disclosure::TopSketch::Ceiling> ceilings() const { return ceilings_; }
+  std::int64_t ceiling() const { return ceiling_; }
 
  private:
   Result<> add_to(Edition& edition, const disclosure::TopSketch& sketch);
@@ -42,7 +42,7 @@ class SketchSum {
   std::uint32_t hosts_ = 0;
   bool overflows_ = false;
   std::vector<Edition> editions_;
-  std::vector<disclosure::TopSketch::Ceiling> ceilings_;
+  std::int64_t ceiling_ = 0;
 };
 
 }  // namespace th

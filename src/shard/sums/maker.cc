@@ -118,8 +118,14 @@ class FunctionPass final : EmitSink {
   }
 
   // Returns the rows that are left.
-  Result<std::vector<std::uint32_t>> start_from_a_base() {
-    made_.steps.assign(((block_.rows() - 1) >> made_.shift) + 1, Totals(layout_));
+  Result<std::vector<std::uint32_t>> start_from_a_base(const Job& job) {
+    Totals empty(layout_);
+    if (layout_ != nullptr && layout_->cells() > 0 && !job.inputs[0].filters.empty() &&
+        TopExtract::is_wanted(rows::count_mask(block_.rows(), made_.mask->data()), block_.rows(), job.partitions,
+                              limits_)) {
+      empty.extract.emplace(*layout_);
+    }
+    made_.steps.assign(((block_.rows() - 1) >> made_.shift) + 1, empty);
     const auto base = std::ranges::find_if(
         bases_, [&](const Steps& each) { return each.shift <= made_.shift && is_subset(*each.mask, *made_.mask); });
     if (base == bases_.end()) return block_.list(*made_.mask);
@@ -131,7 +137,7 @@ class FunctionPass final : EmitSink {
   }
 
   Result<> add_rows(const Recipe& recipe) {
-    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base());
+    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe.job()));
     if (rows.empty()) return {};
     std::vector<Portions::Portion> portions;
     for (auto begin = rows.begin(); portions.size() < made_.steps.size(); begin += std::ssize(portions.back()))
@@ -158,7 +164,9 @@ class FunctionPass final : EmitSink {
     TH_ENSURE(step_ != made_.steps.end(), "a function emits only for the rows that it was given");
     TH_TRY(cells_.add(emitted));
     if (cells_.size() > Cells::kMostStored) return fail(Code::budget, "keys", "the tallies are too large");
-    return step_->tops ? step_->tops->add(emitted, 1) : Result<>();
+    if (step_->tops) TH_TRY(step_->tops->add(emitted, 1));
+    if (step_->extract) step_->extract->add(emitted);
+    return {};
   }
   bool takes_pairs() const override { return true; }
 

@@ -48,29 +48,25 @@ Result<rows::Located> Reading::locate(const rows::Block& block, rows::Range wind
   return TH_TRY(edges_.locate(block, window)).value_or(rows::Located());
 }
 
-Result<> Reading::plan_shard(std::size_t shard) {
+Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner) {
   const rows::TableVersion& table = *tables_[shard];
   TH_TRY(edges_.enter(table));
-  const auto located = std::bind_front(&Reading::locate, this);
-  plans_.push_back(TH_TRY(tops_ && tops_->wants_all_rows(shard)
-                              ? WindowPlan::without_sums(*table.layout, window_, located)
-                              : WindowPlan::with_sums(*covers_[shard], family_, window_, located)));
-  for (const auto& [block, rows, orders, role, skipped] : plans_.back().edges)
+  WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Reading::locate, this)));
+  for (const auto& [block, rows, orders, role, skipped] : plan.edges)
     edges_.add(tag_of(shard, role), *block, rows, orders, skipped);
   edges_.add_memory(tag_of(shard, Role::live), table, window_);
   charge(shard);
-  return {};
+  return plan;
 }
 
 Result<Reading::Cost> Reading::plan() {
   Cost cost;
   plans_.reserve(tables_.size());
   for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
-    TH_TRY(plan_shard(shard));
+    plans_.push_back(TH_TRY(plan_shard(shard, &WindowPlan::with_sums)));
     cost.summed_rows += plans_[shard].summed_rows;
     cost.scanned_rows += plans_[shard].scanned_rows;
     cost.unmade_rows = std::max(cost.unmade_rows, plans_[shard].unmade_rows);
-    cost.is_asked_to_scan |= tops_ && tops_->wants_all_rows(shard);
   }
   return cost;
 }
@@ -95,6 +91,29 @@ Result<> Reading::read_edges() {
   return misses_.empty() ? run_function() : Result<>();
 }
 
+// Where the buckets of a top are in doubt, the window is read again for their keys.
+Result<> Reading::read_open_buckets() {
+  TH_TRY(tops_->open());
+  edges_.clear();
+  for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
+    if (!tops_->is_open(shard)) continue;
+    TH_PROBE("sums.top_opened");
+    const WindowPlan plan = TH_TRY(plan_shard(shard, &WindowPlan::with_extracts));
+    if (edges_.listed_rows() > kDearRows) return fail(Code::budget, kTooManyToOpen, "a scan has all the workers");
+    for (const WindowPlan::Span& span : plan.spans) {
+      TH_PROBE("sums.extract_read");
+      const SeriesReader::Piece extract = TH_TRY(reader_->extract(*span.series));
+      if (extract && misses_.empty()) TH_TRY(tops_->add_opened(*extract, span.members, sign_of(span.role), shard));
+    }
+    charge(shard);
+  }
+  TH_TRY(edges_.fetch());
+  is_opening_ = true;
+  if (misses_.empty()) TH_TRY(run_function());
+  is_opening_ = false;
+  return {};
+}
+
 Result<> Reading::run_function() {
   if (edges_.listed_rows() == 0) return {};
   const Job& job = setup_.job;
@@ -113,7 +132,7 @@ void Reading::end_tag() {
   tallied.read_rows += edges_.fed_rows(tag);
   if (SumCells unwanted; searched_ != nullptr) {
     cells_.drain(1, unwanted, *searched_);
-  } else {
+  } else if (!is_opening_) {
     tallied.rows += sign_of(role_of(tag)) * static_cast<std::int64_t>(edges_.fed_rows(tag));
     cells_.drain(sign_of(role_of(tag)), sums_, peaks_.of(role_of(tag)));
   }
@@ -133,6 +152,7 @@ Result<std::uint32_t> Reading::next_chunk(std::uint32_t input, std::span<std::by
 
 Result<> Reading::add(const Emitted& emitted) {
   TH_ENSURE(fed_, "a function emits only for the rows that it was given");
+  if (is_opening_) return tops_->add_opened(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles);
   TH_TRY(cells_.add(emitted));
   return tops_ && searched_ == nullptr ? tops_->add(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles) : Result<>();
 }
@@ -187,6 +207,7 @@ Result<std::optional<OrderRun::Outcome>> Reading::run() {
   for (std::size_t shard = 0; shard < plans_.size(); ++shard) TH_TRY(read_spans(shard));
   if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
+  if (tops_ && misses_.empty()) TH_TRY(read_open_buckets());
   if (!misses_.empty()) return std::nullopt;
   const PeakCells peaks = TH_TRY(settle_peaks());
   if (!misses_.empty()) return std::nullopt;

@@ -7,6 +7,11 @@
 
 namespace th::sums {
 
+// About half of Scheduler::kLongTask.
+inline constexpr std::uint64_t kDearRows = 2'000'000;
+// The reason of the error for a top whose open buckets would take more rows than that.
+inline constexpr const char* kTooManyToOpen = "too_many_to_open";
+
 // One try at one order: plans each partition's window, reads its records and edges, and adds them up. It keeps nothing
 // for other orders. One thread.
 class Reading final : RowSource, EmitSink {
@@ -15,7 +20,6 @@ class Reading final : RowSource, EmitSink {
     std::uint64_t summed_rows = 0;
     std::uint64_t scanned_rows = 0;
     std::uint64_t unmade_rows = 0;  // See WindowPlan.
-    bool is_asked_to_scan = false;  // The second round of a top wants all the rows of some partition.
   };
 
   // All outlive it. The tables and covers are by shard, and the layout may be null.
@@ -38,9 +42,10 @@ class Reading final : RowSource, EmitSink {
 
   Result<rows::Located> locate(const rows::Block& block, rows::Range window);
   Edges::Tag tag_of(std::size_t shard, Role role) const;
-  Result<> plan_shard(std::size_t shard);
+  Result<WindowPlan> plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner);
   Result<> read_spans(std::size_t shard);
   Result<> read_edges();
+  Result<> read_open_buckets();
   Result<> run_function();
   Result<PeakCells> settle_peaks();
   Result<OrderRun::Outcome> conclude(const PeakCells& peaks);
@@ -68,6 +73,7 @@ class Reading final : RowSource, EmitSink {
   Instant charged_until_;
   std::optional<Edges::Tag> fed_;  // That of the rows which the cells hold.
   PeakCells* searched_ = nullptr;  // If set, only the peaks of rows count, and go here.
+  bool is_opening_ = false;        // If so, rows count only for the open buckets of tops.
   SumCells sums_;
   SeenPeaks peaks_;
 };

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr std::size_t kRecordHeadBytes = kChecksumBytes + sizeof(std::int64_t);
 constexpr std::uint32_t kPeaksNumber = 0;  // A record's number is that of its members.
+constexpr std::uint32_t kExtractNumber = UINT32_MAX;
 constexpr std::uint64_t kMostFileBytes = 256_MiB;
 constexpr std::int64_t kMostRows = std::int64_t{1} << 48;
 
@@ -70,12 +71,25 @@ std::uint8_t append_peaks(Bytes& out, std::span<const Totals> members, const Leg
   return width;
 }
 
+// Returns its size.
+std::uint32_t append_extract(Bytes& out, std::span<const Totals> members, std::uint64_t seed) {
+  if (!members[0].extract) return 0;
+  std::vector<const TopExtract*> steps;
+  for (const Totals& member : members) steps.push_back(&*member.extract);
+  const Bytes extract = TopExtract::write(steps);
+  if (extract.empty()) return 0;
+  const std::size_t begin = out.size();
+  seal(std::span(out.append(kChecksumBytes, '\0').append(extract)).subspan(begin), seed, kExtractNumber);
+  return out.size() - begin;
+}
+
 }  // namespace
 
 Result<> Totals::add(const Totals& more) {
   rows += more.rows;
   add_to(sums, more.sums);
   raise_to(peaks, more.peaks);
+  if (extract) extract->add(more.extract ? &*more.extract : nullptr);
   return tops && more.tops ? tops->add(*more.tops) : Result<>();
 }
 
@@ -112,6 +126,7 @@ Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<con
   place.last_bytes = added.tail.size();
   place.peak_width = append_peaks(added.tail.append(legend_bytes), members, legend, seed);
   place.peaks_bytes = added.tail.size() - place.last_bytes - place.legend_bytes;
+  place.extract_bytes = append_extract(added.tail, members, seed);
   added_.push_back(std::move(added));
   return {};
 }
@@ -241,6 +256,13 @@ Result<std::int64_t> SeriesReader::add(const Series& series, rows::Run members, 
   if (std::max(members.begin, members.end) > series.place.members) return damaged(series);
   const std::int64_t rows = TH_TRY(add_prefix(series, members.end, sign, sums, tops));
   return rows + TH_TRY(add_prefix(series, members.begin, -sign, sums, tops));
+}
+
+Result<SeriesReader::Piece> SeriesReader::extract(const Series& series) {
+  const SeriesPlace& place = series.place;
+  const std::uint64_t offset =
+      std::uint64_t{place.last_offset} + place.last_bytes + place.legend_bytes + place.peaks_bytes;
+  return read_sealed(series, offset, place.extract_bytes, kExtractNumber, buffer_);
 }
 
 Result<PeakTable> SeriesReader::peaks(const Series& series, Bytes& buffer) {

@@ -9,6 +9,7 @@
 #include "rows/column/packed.h"
 #include "shard/sums/cells.h"
 #include "shard/sums/top_cells.h"
+#include "shard/sums/top_extract.h"
 
 namespace th::sums {
 
@@ -54,7 +55,8 @@ struct SeriesPlace {
   std::uint32_t peaks_bytes = 0;
   std::uint8_t sum_width = 1;
   std::uint8_t peak_width = 1;
-  std::uint8_t step_shift = 0;  // In a block, a step has 2 ^ this rows.
+  std::uint8_t step_shift = 0;      // In a block, a step has 2 ^ this rows.
+  std::uint32_t extract_bytes = 0;  // Of a TopExtract after the peaks, if there is one.
 };
 
 struct Series {
@@ -76,6 +78,7 @@ struct Totals {
   SumCells sums;
   PeakCells peaks;
   std::optional<TopCells> tops;
+  std::optional<TopExtract> extract;  // Of a step, if one is wanted.
 };
 
 // Lays out the series of one file. One thread.
@@ -124,11 +127,11 @@ class SeriesReader {
   Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops);
   // The table lies in `buffer`. It is empty after a miss.
   Result<PeakTable> peaks(const Series& series, Bytes& buffer);
+  // Nothing after a miss. It lasts until the next read.
+  using Piece = std::optional<std::string_view>;
+  Result<Piece> extract(const Series& series);
 
  private:
-  // Nothing after a miss.
-  using Piece = std::optional<std::string_view>;
-
   Result<std::int64_t> add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums,
                                   TopCells* tops);
   Result<const Legend*> legend_of(const Series& series);

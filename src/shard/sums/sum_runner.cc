@@ -16,8 +16,6 @@ constexpr Duration kFirstParking = 500us;
 constexpr int kMostParkings = 3;
 // Each try that meets damage has one file less to meet it in.
 constexpr int kMostTries = 16;
-// About half of Scheduler::kLongTask.
-constexpr std::uint64_t kDearRows = 2'000'000;
 // A scan of more rows, which takes about a millisecond, takes turns with the making of their sums.
 constexpr std::uint64_t kMostUnmadeRows = 500'000;
 constexpr Duration kMakingGoesOnFor = 1s;
@@ -104,6 +102,7 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
   pending.worked += env_.loop.now() - began;
   if (!misses.empty()) return Again::after_the_disk;
   if (verdict) return *std::move(verdict);
+  if (verdict.error().reason == kTooManyToOpen) return Served::too_costly;
   // A scan gives the right answer, so the caller hears nothing of it.
   if (verdict.error().code == Code::internal) log::error("{}: please report this", verdict.error().detail);
   TH_PROBE("sums.order_failed");
@@ -147,7 +146,7 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   }
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
-  if (cost.scanned_rows > std::max(cost.summed_rows, few_rows) && !cost.is_asked_to_scan)
+  if (cost.scanned_rows > std::max(cost.summed_rows, few_rows))
     return cost.unmade_rows > 0 ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
   std::optional<OrderRun::Outcome> outcome = TH_TRY(reading.run());
@@ -195,7 +194,8 @@ void SumRunner::scan_or_wait(std::unique_ptr<Pending> pending) {
   pending->may_scan = true;
   pending->done = [this, done = std::move(pending->done)](OrderRun::Outcome outcome) mutable {
     --unmade_scans_;
-    if (waiting_ > 0) scans_rest_until_ = env_.loop.now() + kRestForEachScan * outcome.worked / env_.executor.width(Pool::scan);
+    if (waiting_ > 0)
+      scans_rest_until_ = env_.loop.now() + kRestForEachScan * outcome.worked / env_.executor.width(Pool::scan);
     done(std::move(outcome));
   };
   submit(std::move(pending));

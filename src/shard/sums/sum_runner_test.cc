@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "shard/host/test_host.h"
+#include "shard/sums/top_audit.h"
 
 namespace th::sums {
 namespace {
@@ -20,7 +21,7 @@ Job job_for(std::string_view path, const std::string& arguments) {
 
 std::string window(std::int64_t from, std::int64_t to) { return fmt::format(R"(,"from":{},"to":{})", from, to); }
 
-// A host whose menu and keeper are the test's. No top has a list, so all tallies are summed whole.
+// A host whose menu and keeper are the test's. A top that it does not watch is summed whole.
 class SummingHost : public Host {
  public:
   SummingHost(std::uint64_t seed, std::uint32_t block_rows) : Host(seed) {
@@ -44,10 +45,12 @@ class SummingHost : public Host {
     items.push_back(std::make_shared<const MenuItem>(item_for(job, subject)));
     if (!menu_->watched_by(subject.key.function))
       watched.push_back(
-          std::make_shared<const Watched>(subject.key.function, encode(std::vector<TopLayout::Edition>(1))));
+          std::make_shared<const Watched>(subject.key.function, encode(std::vector(1, audit(items.back())))));
     menu_ = std::make_shared<const Menu>(items.size(), items, watched);
     families_.push_back({items.back(), program(), menu_->layouts_of(subject.key.function), by_blocks});
   }
+  // Of the functions that are listed from now on.
+  void watch_tops() { watches_ = true; }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took.
@@ -95,6 +98,18 @@ class SummingHost : public Host {
   }
 
  private:
+  TopLayout::Edition audit(const Menu::Item& item) {
+    if (!watches_) return {};
+    TopAudit audit({{item}, item->job.ranks}, env().limits);
+    for (; !audit.is_done(); audit.end_survey()) {
+      TakeSurvey request = audit.request(kPartitions);
+      request.partitions = setup_for(item->job, versions()).order.targets.partitions;
+      audit.take(take_survey(request, *program(), versions(), env().limits), TopAudit::Host::counted);
+    }
+    return audit.verdict(nullptr).value();
+  }
+
+  bool watches_ = false;
   Demand demand_{env()};
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   std::vector<Family> families_;
@@ -152,6 +167,32 @@ TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
   EXPECT_GT(summed, orders * 2 / 3);
   for (const char* probe : {"sums.step_searched_for_a_peak", "sums.order_parked", "sums.index_loaded"})
     EXPECT_GT(probe_counts()[probe], 0U) << probe;
+}
+
+TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
+  constexpr std::array kTops{"/totals", "/sums", "/mixed", "/by-row", "/spellings", "/names", "/uneven", "/labels"};
+  int orders = 0;
+  int summed = 0;
+  for (std::uint64_t seed = 0; seed < 2 * kTops.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
+    const char* const route = kTops[seed % kTops.size()];
+    host.load(2000);
+    host.watch_tops();
+    for (const char* filter : kFilters) host.list(job_for(route, filter), host.random().chance(0.1));
+    for (int round = 0; round < 8; ++round) {
+      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)));
+      change_something(host);
+      for (int call = 0; call < 5; ++call, ++orders) {
+        const std::int64_t from = host.below(host.clock()) - 400;
+        const std::string cuts = window(from, from + host.below(host.clock() >> host.below(3)));
+        summed += host.expect_same(job_for(route, cuts + host.random().pick(kFilters))) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(summed, orders * 2 / 3);
+  for (const char* probe : {"sums.top_opened", "sums.top_opened_wholly", "sums.extract_read"})
+    EXPECT_GT(probe_counts()[probe], 20U) << probe;
 }
 
 // Here a cut is known only to a strip.

@@ -23,7 +23,8 @@ struct Ledger {
   // Each amount counts `scale` times, which makes the sums of a longer window as wide as they would be.
   std::vector<TopHost> draw(std::mt19937_64& random, std::uint64_t rows, std::int64_t scale = 1) const {
     std::vector<TopHost> hosts(kHosts);
-    for (std::uint32_t number = 0; number < kPartitions; ++number) hosts[number % kHosts].partitions.push_back({number});
+    for (std::uint32_t number = 0; number < kPartitions; ++number)
+      hosts[number % kHosts].partitions.push_back({number});
     for (std::uint64_t row = 0; row < rows; ++row) {
       const std::int64_t drawn = rank(random);
       const std::int64_t key = function.is_local ? id_of(encode(drawn)) & INT64_MAX : drawn * 7919 % rank.count;
@@ -41,7 +42,8 @@ struct Ledger {
       for (const TopHost& host : draw(random, WatchChoice::sample_rows(function.keep))) {
         for (const auto& [key, score] : host.rows()) sum.add(sum.keys().insert(key), static_cast<double>(score));
       }
-      choice.weigh(sum.heaviest(WatchChoice::sample_keys(function.keep)), {.spread = function.is_local ? kPartitions : 1});
+      choice.weigh(sum.heaviest(WatchChoice::sample_keys(function.keep)),
+                   {.spread = function.is_local ? kPartitions : 1});
     }
     auto [keys, bits] = choice.choose(nullptr, true).value();
     return TopLayout::make({{0, 0, 1, function.is_local, bits, std::move(keys)}}).value();

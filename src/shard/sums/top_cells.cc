@@ -14,7 +14,6 @@ using Top = TopLayout::Top;
 // its floating bytes.
 constexpr std::uint8_t kFloating = 0x80;
 
-auto overflow() { return fail(Code::budget, "overflow", "a stored sum is beyond 64 bits"); }
 auto bad_record() { return fail(Code::corrupt, "bad_record", "a record of a top is damaged"); }
 
 void place(const Top& top, const Emitted& emitted, std::uint32_t* slots) {
@@ -102,7 +101,7 @@ Result<> TopCells::add(const Emitted& emitted, int sign) {
         top.tally < emitted.keys.size() && std::size_t{top.first_measure} + top.measures <= emitted.measures.size(),
         "a list of watched keys is of the function that runs");
     if (!(sign > 0 ? add_top<1>(top, emitted, cells_.data()) : add_top<-1>(top, emitted, cells_.data())))
-      return overflow();
+      return beyond_64_bits();
   }
   return {};
 }
@@ -110,7 +109,7 @@ Result<> TopCells::add(const Emitted& emitted, int sign) {
 Result<> TopCells::add(const TopCells& other) {
   TH_ENSURE(other.layout_->edition() == layout_->edition(), "sums that are added up watch the same keys");
   is_rounded_ |= other.is_rounded_;
-  return add_exactly(other.cells_, cells_) ? Result<>() : overflow();
+  return add_exactly(other.cells_, cells_) ? Result<>() : beyond_64_bits();
 }
 
 Result<> TopCells::add(std::string_view record, int sign) {
@@ -128,7 +127,7 @@ Result<> TopCells::add(std::string_view record, int sign) {
     return true;
   });
   if (!is_sound) return bad_record();
-  return fits ? Result<>() : overflow();
+  return fits ? Result<>() : beyond_64_bits();
 }
 
 void TopCells::clear() {

@@ -5,6 +5,8 @@
 
 namespace th::sums {
 
+inline auto beyond_64_bits() { return fail(Code::budget, "overflow", "a stored sum is beyond 64 bits"); }
+
 // What some rows add to the tops of a function: exact sums for the watched keys, and for each bucket the positive
 // scores of the other keys. All of it adds and subtracts in any order. One thread.
 //

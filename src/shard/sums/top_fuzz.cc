@@ -1,5 +1,5 @@
-// Input: lists of watched keys, a record, a sample, sketches and a focus, separated by "||". Whatever they are, nothing
-// may crash or run away.
+// Input: lists of watched keys, a record or an extract, a sample, sketches and a focus, separated by "||". Whatever
+// they are, nothing may crash or run away.
 
 #include <absl/strings/str_split.h>
 
@@ -15,6 +15,9 @@ const Sums kRows{{1, 50}, {2, 30}, {3, 9}, {4, -2}, {1, 7}};
 void read_record(const TopLayout& layout, std::string_view record) {
   TopCells cells(layout);
   for (const int sign : {1, -1}) std::ignore = cells.add(record, sign);
+  std::ignore = TopExtract::read(layout, record, {0, 2}, [&](std::size_t top, const auto& entries, rows::Run rows) {
+    return OpenedKeys(layout.tops()[top]).add(entries, rows, 1, {0, {1}});
+  });
 }
 
 void weigh_sample(std::string_view bytes, const WatchList& old) {
@@ -31,6 +34,7 @@ void weigh_sample(std::string_view bytes, const WatchList& old) {
 void tamper(Bytes& bytes, std::string_view fields) {
   auto reply = decode<disclosure::Reply>(bytes).value();
   std::vector<disclosure::TopSketch> sketches = *reply.sketches;
+  if (sketches.empty()) return;
   disclosure::TopSketch& sketch = sketches.emplace_back(sketches[0]);
   const std::uint64_t edition = sketch.edition;
   abi::Reader(fields).get(sketch);

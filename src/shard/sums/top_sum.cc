@@ -1,11 +1,13 @@
 #include "shard/sums/top_sum.h"
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/ensure.h"
 #include "partial/cell_loops.h"
 #include "partial/column_loops.h"
 #include "partial/focus.h"
 #include "partial/sketch_sum.h"
+#include "shard/sums/top_extract.h"
 
 namespace th::sums {
 namespace {
@@ -16,179 +18,169 @@ using Top = TopLayout::Top;
 // The hosts of one partition in so many name the watched keys, which take as many bytes as their sums.
 constexpr std::uint32_t kPartitionsForEachNaming = 64;
 
-auto overflow() { return fail(Code::budget, "overflow", "a stored sum is beyond 64 bits"); }
+std::span<const std::int64_t> buckets_of(const Top& top, const TopCells& cells) {
+  return cells.cells().subspan(top.first_bucket(), top.list.buckets());
+}
 
-// A tally of these keys, whose sums lie key by key.
-void write_sums(TallyWriter& out, const abi::TallyHeader& header, const KeySet& keys,
-                std::span<const std::int64_t> sums, std::size_t measures, std::span<const std::uint32_t> rows) {
-  keys.write(out, header, measures, rows);
-  for (std::size_t measure = 0; measure < measures; ++measure)
-    out.column(abi::Merge::sum, rows.size(), [&](std::size_t at) { return sums[rows[at] * measures + measure]; });
+OpenBuckets reaching(const Top& top, const TopCells& cells, std::int64_t score) {
+  OpenBuckets open{top.list.bucket_bits()};
+  if (extremes_of(buckets_of(top, cells)).highest < score) return open;
+  open.by_bucket.resize(top.list.buckets());
+  std::ranges::transform(buckets_of(top, cells), open.by_bucket.begin(),
+                         [=](std::int64_t sum) { return sum >= score; });
+  return open;
+}
+
+// Of those that are not open.
+std::int64_t highest_bucket(const Top& top, const TopCells& cells, const OpenBuckets& open) {
+  const std::span<const std::int64_t> buckets = buckets_of(top, cells);
+  if (open.by_bucket.empty()) return extremes_of(buckets).highest;
+  std::int64_t highest = 0;
+  for (std::size_t at = 0; at < buckets.size(); ++at)
+    highest = std::max(highest, open.by_bucket[at] != 0 ? 0 : buckets[at]);
+  return highest;
 }
 
 }  // namespace
 
-// An empty `by_bucket` takes every key.
-Result<> TopSum::Opened::add(const Top& top, const Emitted& emitted, int sign) {
-  constexpr std::uint32_t kClosed = UINT32_MAX;
-  std::array<std::uint32_t, Emitted::kMostRows> numbers;
-  std::uint32_t* next = numbers.data();
-  const auto is_open = [&](std::int64_t id) { return by_bucket[bucket_of(id, opening.bucket_bits)] != 0; };
-  if (keys.kind() == abi::KeyKind::bytes) {
-    for_each_text(emitted, top.tally, [&](std::string_view key) {
-      *next++ = by_bucket.empty() || is_open(id_of(key)) ? keys.insert(key) : kClosed;
-    });
-  } else if (by_bucket.empty()) {
-    keys.insert(emitted.keys[top.tally], std::span(numbers).first(emitted.keys[top.tally].size()));
-  } else {
-    for (const std::int64_t key : emitted.keys[top.tally]) *next++ = is_open(key) ? keys.insert(key) : kClosed;
-  }
-  sums.resize(std::size_t{keys.size()} * top.measures);
-  bool overflows = false;
-  for (std::uint32_t measure = 0; measure < top.measures; ++measure) {
-    const EmittedValues& values = emitted.measures[top.first_measure + measure];
-    for (std::size_t at = 0; at < values.values.size(); ++at) {
-      const std::uint32_t number = numbers[values.entries[at]];
-      if (number == kClosed) continue;
-      std::int64_t& sum = sums[std::size_t{number} * top.measures + measure];
-      overflows |= __builtin_add_overflow(sum, Int128{values.values[at]} * sign, &sum);
-    }
-  }
-  return overflows ? overflow() : Result<>();
-}
-
-bool TopSum::is_refused(const OrderRun::Setup& setup) {
-  return setup.order.sources == kUndisclosed || setup.counted || focus_of(setup.job.forecast).wants_tallies;
-}
-
 TopSum::TopSum(const OrderRun::Setup& setup, const TopLayout& layout)
-    : setup_(setup),
-      layout_(layout),
-      cells_(std::ranges::any_of(layout.tops(), &Top::is_local) ? setup.shards.size() : 1, TopCells(layout)),
-      opened_(layout.tops().size()) {
-  const disclosure::Focus focus = focus_of(setup.job.forecast);
-  names_keys_ = focus.wants_keys;
-  for (std::size_t shard = 0; shard < setup.shards.size(); ++shard)
-    names_keys_ |= partition_of(shard) % kPartitionsForEachNaming == 0;
-  for (std::size_t number = 0; number < opened_.size(); ++number) {
-    const Top& top = layout.tops()[number];
-    const disclosure::Opening* const opening = opening_of(focus, top.tally);
-    if (opening == nullptr) continue;
-    // The coordinator refuses a sketch that has not opened what it asked for.
-    Result<std::vector<std::uint8_t>> open = open_buckets(*opening, opening->bucket_bits);
-    if (top.is_local) open = std::vector<std::uint8_t>();
-    if (open) opened_[number] = {*opening, *std::move(open), KeySet(top.list.keys().header.key_kind)};
+    : setup_(setup), layout_(layout), focus_(focus_of(setup.job.forecast)) {
+  const std::size_t groups = std::ranges::any_of(layout.tops(), &Top::is_local) ? setup.shards.size() : 1;
+  cells_.reserve(groups);
+  while (cells_.size() < groups) cells_.emplace_back(layout);
+}
+
+std::span<const TopCells> TopSum::groups_of(const Top& top) const {
+  return total_ && !top.is_local ? std::span(&*total_, 1) : std::span(cells_);
+}
+
+// The k-th score of the watched keys, or zero unless that is positive.
+std::int64_t TopSum::own_bar(const Top& top) const {
+  std::vector<std::int64_t> scores;
+  scores.reserve(top.list.size());
+  for (const TopCells& group : groups_of(top)) {
+    std::ranges::copy_if(group.cells().subspan(top.first_cell, top.list.size()), std::back_inserter(scores),
+                         [](std::int64_t score) { return score > 0; });
   }
+  const std::uint32_t keep = rank_at(setup_.job.ranks, top.tally).keep;
+  if (keep == 0 || scores.size() < keep) return 0;
+  std::ranges::nth_element(scores, scores.begin() + keep - 1, std::greater());
+  return scores[keep - 1];
 }
 
-std::uint32_t TopSum::partition_of(std::size_t shard) const {
-  return setup_.order.targets.partitions[setup_.shards[shard].position].value;
-}
-
-bool TopSum::is_open(const Opened& opened, std::size_t shard) const {
-  return !opened.by_bucket.empty() || std::ranges::binary_search(opened.opening.partitions, partition_of(shard));
-}
-
-bool TopSum::wants_all_rows(std::size_t shard) const {
-  return std::ranges::any_of(opened_, [&](const auto& opened) { return opened && is_open(*opened, shard); });
-}
-
-Result<> TopSum::add(const Emitted& emitted, int sign, std::size_t shard) {
-  TH_TRY(cells(shard).add(emitted, sign));
-  Footprint held;
-  for (std::size_t number = 0; number < opened_.size(); ++number) {
-    std::optional<Opened>& opened = opened_[number];
-    if (!opened || !is_open(*opened, shard)) continue;
-    TH_TRY(opened->add(layout_.tops()[number], emitted, sign));
-    held.keys += opened->keys.size();
-    held.bytes += opened->keys.key_bytes() + std::span(opened->sums).size_bytes();
+Result<TopSum::Outcome> TopSum::open(const Top& top) const {
+  for (const TopCells& group : groups_of(top))
+    TH_ENSURE(extremes_of(buckets_of(top, group)).lowest >= 0, "no more rows are taken out of a bucket than it has");
+  const bool is_alone = setup_.shards.size() == setup_.job.partitions;
+  const disclosure::Opening* const asked = opening_of(focus_, top.tally);
+  Outcome outcome{OpenedKeys(top), {}, is_alone ? Reply::winners : Reply::sketch};
+  const std::int64_t floor = is_alone ? own_bar(top) : asked != nullptr && top.is_local ? asked->floor : INT64_MAX;
+  if (focus_.wants_tallies || floor <= 0) {
+    TH_PROBE("sums.top_opened_wholly");
+    outcome.open = {{0, {1}}};
+    outcome.reply = is_alone || top.is_local ? Reply::winners : Reply::all_keys;
+  } else if (is_alone || top.is_local) {
+    for (const TopCells& group : groups_of(top)) outcome.open.push_back(reaching(top, group, floor));
+  } else if (asked != nullptr) {
+    outcome.open = {{asked->bucket_bits, TH_TRY(open_buckets(*asked, asked->bucket_bits))}};
+  } else {
+    outcome.open.emplace_back();
   }
-  return held.check(setup_.job.budget);
+  return outcome;
 }
 
-Result<> TopSum::sketch_spanning(std::size_t number, TopSketch& sketch) const {
-  const Top& top = layout_.tops()[number];
-  const std::size_t watched = top.list.size();
-  std::vector<std::int64_t> buckets(top.list.buckets());
-  sketch.sums.resize(watched * top.measures);
-  for (const TopCells& each : cells_) {
-    bool fits = add_exactly(each.cells().subspan(top.first_bucket(), buckets.size()), buckets);
-    for (std::uint32_t measure = 0; measure < top.measures; ++measure) {
-      fits &= add_exactly(each.cells().subspan(top.cell_of(measure), watched),
-                          std::span(sketch.sums).subspan(measure * watched, watched));
-    }
-    if (!fits) return overflow();
+Result<> TopSum::open() {
+  if (cells_.size() > 1 && !std::ranges::all_of(layout_.tops(), &Top::is_local)) {
+    total_.emplace(layout_);
+    for (const TopCells& group : cells_) TH_TRY(total_->add(group));
   }
-  TH_ENSURE(extremes_of(buckets).lowest >= 0, "no more rows are taken out of a bucket than it has");
-  sketch.edition = top.list.edition();
-  sketch.shift = append_floating(buckets, sketch.buckets);
-  if (names_keys_) sketch.keys = top.list.encoded_keys();
-  if (const std::optional<Opened>& opened = opened_[number]) {
-    TallyWriter out(1, {&sketch.opened});
-    write_sums(out, {.key_kind = opened->keys.kind()}, opened->keys, opened->sums, top.measures,
-               first_rows(opened->keys.size()));
-  }
+  for (const Top& top : layout_.tops()) outcomes_.push_back(TH_TRY(open(top)));
   return {};
 }
 
-// Only a positive score shows that a key has rows.
-Result<> TopSum::write_local(std::size_t number, const abi::TallyHeader& header, TallyWriter& out, TopSketch& sketch) {
+bool TopSum::is_open(std::size_t shard) const {
+  const auto has_open = [&](const Outcome& outcome) { return !outcome.open_in(group_of(shard)).by_bucket.empty(); };
+  return std::ranges::any_of(outcomes_, has_open);
+}
+
+Result<> TopSum::check_size() const {
+  Footprint held;
+  for (const Outcome& outcome : outcomes_)
+    held = {held.keys + outcome.opened.footprint().keys, held.bytes + outcome.opened.footprint().bytes};
+  return held.check(setup_.job.budget);
+}
+
+Result<> TopSum::add_opened(const Emitted& emitted, int sign, std::size_t shard) {
+  for (Outcome& outcome : outcomes_) {
+    const OpenBuckets& open = outcome.open_in(group_of(shard));
+    if (!open.by_bucket.empty()) TH_TRY(outcome.opened.add(emitted, sign, open));
+  }
+  return check_size();
+}
+
+Result<> TopSum::add_opened(std::string_view extract, rows::Run steps, int sign, std::size_t shard) {
+  TH_TRY(TopExtract::read(layout_, extract, steps, [&](std::size_t top, const abi::TallyView& entries, rows::Run rows) {
+    const OpenBuckets& open = outcomes_[top].open_in(group_of(shard));
+    return open.by_bucket.empty() ? Result<>() : outcomes_[top].opened.add(entries, rows, sign, open);
+  }));
+  return check_size();
+}
+
+bool TopSum::names_keys() const {
+  return focus_.wants_keys || std::ranges::any_of(setup_.shards, [this](const OrderRun::Shard& shard) {
+           return setup_.order.targets.partitions[shard.position].value % kPartitionsForEachNaming == 0;
+         });
+}
+
+Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& out, std::vector<TopSketch>& sketches) {
+  using enum OpenedKeys::Which;
   const Top& top = layout_.tops()[number];
-  Opened all = std::move(opened_[number]).value_or(Opened{.keys = KeySet(header.key_kind)});
-  for (std::size_t shard = 0; shard < cells_.size(); ++shard) {
-    if (is_open(all, shard)) continue;
-    const std::span<const std::int64_t> cells = cells_[shard].cells();
-    const Extremes buckets = extremes_of(cells.subspan(top.first_bucket(), top.list.buckets()));
-    TH_ENSURE(buckets.lowest >= 0, "no more rows are taken out of a bucket than it has");
-    if (buckets.highest != 0) sketch.ceilings.emplace_back(partition_of(shard), buckets.highest);
-    const abi::TallyView& watched = top.list.keys();
-    for (std::uint32_t slot = 0; slot < watched.size(); ++slot) {
-      if (cells[top.first_cell + slot] <= 0) continue;
-      const std::uint32_t known = all.keys.size();
-      const std::uint32_t row = header.key_kind == abi::KeyKind::bytes ? all.keys.insert(watched.bytes_key(slot))
-                                                                       : all.keys.insert(watched.keys.narrow(slot));
-      if (row != known) return fail(Code::failed, "function_trapped", "a LocalTop met one key in two partitions");
-      for (std::uint32_t measure = 0; measure < top.measures; ++measure)
-        all.sums.push_back(cells[top.cell_of(measure) + slot]);
-    }
+  Outcome& outcome = outcomes_[number];
+  const std::span<const TopCells> groups = groups_of(top);
+  tally.header.ranking = top.is_local ? abi::Ranking::local : abi::Ranking::spanning;
+  tally.header.keep = rank_at(setup_.job.ranks, top.tally).keep;
+  TH_ENSURE(tally.size() == 0 && can_sketch(tally) && tally.header.keep != abi::kKeepAll &&
+                tally.columns.size() == top.measures && tally.header.key_kind == top.list.keys().header.key_kind,
+            "a list of watched keys is of a top that the job asks for");
+
+  if (outcome.reply != Reply::sketch || top.is_local) {
+    for (const TopCells& group : groups) TH_TRY(outcome.opened.add_watched(group.cells()));
+    outcome.opened.write(out, tally.header, outcome.reply == Reply::all_keys ? all : best);
+  } else {
+    write_all(out, tally);
   }
-  const auto score = [&](std::uint32_t row) { return all.sums[std::size_t{row} * top.measures]; };
-  TallyRows rows = first_rows(all.keys.size());
-  std::erase_if(rows, [&](std::uint32_t row) { return score(row) <= 0; });
-  if (rows.size() > header.keep) {
-    std::ranges::nth_element(rows, rows.begin() + header.keep, [&](std::uint32_t a, std::uint32_t b) {
-      return score(a) != score(b) ? score(a) > score(b) : all.keys.less(a, b);
-    });
-    rows.resize(header.keep);
+  if (outcome.reply != Reply::sketch) return {};
+  TopSketch& sketch = sketches.emplace_back(top.tally);
+  sketch.edition = top.list.edition();
+  for (std::size_t group = 0; top.is_local && group < groups.size(); ++group)
+    sketch.ceiling = std::max(sketch.ceiling, highest_bucket(top, groups[group], outcome.open[group]));
+  if (top.is_local) return {};
+
+  for (std::uint32_t measure = 0; measure < top.measures; ++measure) {
+    const auto sums = groups[0].cells().subspan(top.cell_of(measure), top.list.size());
+    sketch.sums.insert(sketch.sums.end(), sums.begin(), sums.end());
   }
-  write_sums(out, header, all.keys, all.sums, top.measures, rows);
+  sketch.shift = append_floating(buckets_of(top, groups[0]), sketch.buckets);
+  if (names_keys()) sketch.keys = top.list.encoded_keys();
+  if (outcome.open[0].by_bucket.empty()) return {};
+  TallyWriter opened(1, {&sketch.opened});
+  outcome.opened.write(opened, {.key_kind = tally.header.key_kind}, all);
   return {};
 }
 
 Result<Disclosure> TopSum::finish(Bytes partial) {
   const Job& job = setup_.job;
-  std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(partial));
+  const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(partial));
   std::vector<TopSketch> sketches;
   Bytes told;
+  told.reserve(kUsualPartialBytes);
   TallyWriter out(tallies.size(), {&told});
+  std::size_t number = 0;
   for (std::uint32_t position = 0; position < tallies.size(); ++position) {
-    abi::TallyView& tally = tallies[position];
-    const std::size_t number = sketches.size();
-    if (number == layout_.tops().size() || layout_.tops()[number].tally != position) {
-      write_all(out, tally);
-      continue;
-    }
-    const Top& top = layout_.tops()[number];
-    tally.header.ranking = top.is_local ? abi::Ranking::local : abi::Ranking::spanning;
-    tally.header.keep = rank_at(job.ranks, position).keep;
-    TH_ENSURE(tally.size() == 0 && can_sketch(tally) && tally.header.keep != abi::kKeepAll &&
-                  tally.columns.size() == top.measures && tally.header.key_kind == top.list.keys().header.key_kind,
-              "a list of watched keys is of a top that the job asks for");
-    TopSketch& sketch = sketches.emplace_back(position);
-    if (!top.is_local) write_all(out, tally);
-    TH_TRY(top.is_local ? write_local(number, tally.header, out, sketch) : sketch_spanning(number, sketch));
+    const bool is_top = number < outcomes_.size() && layout_.tops()[number].tally == position;
+    is_top ? TH_TRY(write(number++, tallies[position], out, sketches)) : write_all(out, tallies[position]);
   }
-  TH_ENSURE(sketches.size() == layout_.tops().size(), "a function has all the tops that are watched for it");
+  TH_ENSURE(number == layout_.tops().size(), "a function has all the tops that are watched for it");
 
   Partial rest;
   TH_TRY(rest.add(std::move(told), job.budget));

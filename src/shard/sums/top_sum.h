@@ -1,54 +1,65 @@
 #pragma once
 
-#include "partial/key_set.h"
 #include "partial/protocol.h"
 #include "shard/run/order_run.h"
 #include "shard/sums/top_cells.h"
+#include "shard/sums/top_opened.h"
 
 namespace th::sums {
 
-// The tops of one order, from records and rows to a reply with sketches. It keeps nothing for later rounds: where the
-// sketches prove no top, the coordinator sends the order again with a disclosure::Focus. One thread at a time.
+// The tops of one order, from records and rows to its reply. One thread at a time.
+//
+// The reader first adds the window's records and edges. If open() then finds buckets in doubt, it gives the window once
+// more, as extracts and rows, to add_opened(). A host that has all partitions finds those by its own proof, and replies
+// with the winners. Any other sends sketches, and opens what the disclosure::Focus of a repeated order asks for. So no
+// host keeps anything for a later round.
 //
 // A `shard` is a place in OrderRun::Setup::shards. After an error, the order has to run on all its rows.
 class TopSum {
  public:
-  // Whether the coordinator or a composite order wants whole tallies, so that the order has to run on all its rows.
-  static bool is_refused(const OrderRun::Setup& setup);
+  // Whether it is a part of a composite order, which needs whole tallies.
+  static bool is_refused(const OrderRun::Setup& setup) { return setup.order.sources == kUndisclosed || setup.counted; }
 
   // Both outlive it.
   TopSum(const OrderRun::Setup& setup, const TopLayout& layout);
 
-  // If so, add() must get every row of that shard's window, and cells() no record.
-  bool wants_all_rows(std::size_t shard) const;
-  TopCells& cells(std::size_t shard) { return cells_[cells_.size() == 1 ? 0 : shard]; }
-  Result<> add(const Emitted& emitted, int sign, std::size_t shard);
+  TopCells& cells(std::size_t shard) { return cells_[group_of(shard)]; }
+  Result<> add(const Emitted& emitted, int sign, std::size_t shard) { return cells(shard).add(emitted, sign); }
+
+  Result<> open();
+  bool is_open(std::size_t shard) const;
+  Result<> add_opened(const Emitted& emitted, int sign, std::size_t shard);
+  // Some steps of a TopExtract.
+  Result<> add_opened(std::string_view extract, rows::Run steps, int sign, std::size_t shard);
 
   // `partial` has all the stage's tallies, and no rows in those of the layout.
   Result<Disclosure> finish(Bytes partial);
 
  private:
-  // Every key of the buckets or partitions that the focus has opened in one top.
-  struct Opened {
-    disclosure::Opening opening;
-    std::vector<std::uint8_t> by_bucket;  // Whether it is open.
-    KeySet keys;
-    std::vector<std::int64_t> sums;  // Key by key.
+  enum class Reply : std::uint8_t { sketch, winners, all_keys };
+  struct Outcome {
+    OpenedKeys opened;
+    std::vector<OpenBuckets> open;  // For each group of a local top, and else one for all.
+    Reply reply = Reply::sketch;
 
-    Result<> add(const TopLayout::Top& top, const Emitted& emitted, int sign);
+    const OpenBuckets& open_in(std::size_t group) const { return open[open.size() == 1 ? 0 : group]; }
   };
 
-  std::uint32_t partition_of(std::size_t shard) const;
-  bool is_open(const Opened& opened, std::size_t shard) const;
-  Result<> sketch_spanning(std::size_t number, disclosure::TopSketch& sketch) const;
-  Result<> write_local(std::size_t number, const abi::TallyHeader& header, TallyWriter& out,
-                       disclosure::TopSketch& sketch);
+  std::size_t group_of(std::size_t shard) const { return cells_.size() == 1 ? 0 : shard; }
+  std::span<const TopCells> groups_of(const TopLayout::Top& top) const;
+  std::int64_t own_bar(const TopLayout::Top& top) const;
+  Result<Outcome> open(const TopLayout::Top& top) const;
+  Result<> check_size() const;
+  Result<> write(std::size_t number, abi::TallyView tally, TallyWriter& out,
+                 std::vector<disclosure::TopSketch>& sketches);
+  bool names_keys() const;
 
   const OrderRun::Setup& setup_;
   const TopLayout& layout_;
-  bool names_keys_ = false;
-  std::vector<TopCells> cells_;                // By shard if there is a local top, whose buckets are not added up.
-  std::vector<std::optional<Opened>> opened_;  // By top.
+  const disclosure::Focus focus_;
+  std::vector<TopCells> cells_;    // A *group* for each shard if there is a local top, whose buckets are not added up.
+  std::optional<TopCells> total_;  // Of several groups, if there is a spanning top too.
+  std::vector<Outcome> outcomes_;  // By top.
 };
 
 }  // namespace th::sums

@@ -74,6 +74,16 @@ struct Case {
   std::vector<TopHost> hosts;
 };
 
+const char* way_of(const Case& drawn, const TopCall& call) {
+  const Focus& last = call.focuses.back();
+  if (std::ranges::none_of(drawn.hosts, [](const TopHost& host) { return !!host.layout; })) return "without sums";
+  if (drawn.hosts.size() == 1) return "alone";
+  if (last.wants_tallies) return "tallies";
+  if (!last.openings.empty()) return "opened";
+  if (last.wants_keys) return "named";
+  return call.scans != 0 ? "beside tallies" : "at once";
+}
+
 TEST(TopSum, EveryCallGivesTheExactTop) {
   std::map<std::string, int> ways;
   for (std::uint64_t seed = 0; seed < 1200; ++seed) {
@@ -88,15 +98,9 @@ TEST(TopSum, EveryCallGivesTheExactTop) {
     ASSERT_EQ(*call.partial, exact_top(drawn.function, drawn.hosts)) << seed;
     ASSERT_LE(call.focuses.size(), 4) << seed;
 
-    const Focus& last = call.focuses.back();
-    const bool is_mixed = call.scans != 0 && std::ranges::any_of(drawn.hosts, [](auto& host) { return !!host.layout; });
-    ++ways[std::string(drawn.function.is_local ? "local " : "spanning ") + (last.wants_tallies       ? "tallies"
-                                                                            : !last.openings.empty() ? "opened"
-                                                                            : last.wants_keys        ? "named"
-                                                                            : is_mixed               ? "beside tallies"
-                                                                                                     : "at once")];
+    ++ways[fmt::format("{} {}", drawn.function.is_local ? "local" : "spanning", way_of(drawn, call))];
   }
-  EXPECT_EQ(ways.size(), 9);
+  EXPECT_EQ(ways.size(), 13);
   for (const auto& [way, calls] : ways) EXPECT_GE(calls, 8) << way;
 }
 
@@ -123,10 +127,7 @@ TEST(TopSum, ThoseCallsShowAWrongBoundOrSum) {
                 code = static_cast<char>(std::max(static_cast<std::uint8_t>(code) - 16, 0));
             }),
             2);
-  EXPECT_EQ(count_wrong([](auto& sketch) {
-              for (auto& ceiling : sketch.ceilings) ceiling.score /= 2;
-            }),
-            2);
+  EXPECT_EQ(count_wrong([](auto& sketch) { sketch.ceiling /= 2; }), 2);
   EXPECT_EQ(count_wrong([](auto& sketch) {
               if (!sketch.sums.empty()) ++sketch.sums[0];
             }),
@@ -156,7 +157,8 @@ TEST(TopSum, AnUnwatchedKeyThatTiesWinsIfItIsSmaller) {
     EXPECT_EQ(sums_in(call.partial.value()), (Sums{{2, 9}}));
     ASSERT_EQ(call.focuses.size(), 2);
     const disclosure::Opening& opening = call.focuses[1].openings.at(0);
-    EXPECT_EQ(is_local ? opening.partitions : opening.buckets, TallyRows{is_local ? 1 : bucket_of(2, 4)});
+    EXPECT_EQ(opening.floor, is_local ? 9 : 0);
+    EXPECT_EQ(opening.buckets, is_local ? TallyRows() : TallyRows{bucket_of(2, 4)});
   }
 }
 

@@ -6,6 +6,7 @@
 #include "partial/focus.h"
 #include "partial/test_tree.h"
 #include "shard/run/adder.h"
+#include "shard/sums/top_extract.h"
 #include "shard/sums/top_sum.h"
 
 namespace th::sums::testing {
@@ -89,38 +90,61 @@ struct TopHost {
     return all;
   }
 
-  // From two records and two edges for each partition, as far as the forecast allows. Otherwise it fails.
-  Result<Disclosure> sketch(const TopFunction& function, Job job, std::uint32_t sources) const {
+  // From two records and two edges for each partition. It fails if it has to scan.
+  Result<Disclosure> answer(const TopFunction& function, Job job, std::uint32_t sources) const {
+    if (!layout) return fail(Code::unavailable, "no_sums", "it has to scan");
     OrderRun::Setup setup{.order = {.sources = sources}, .job = std::move(job)};
     for (const Partition& partition : partitions) {
       setup.shards.push_back({setup.shards.size(), nullptr});
       setup.order.targets.partitions.emplace_back(partition.number);
     }
-    if (!layout || TopSum::is_refused(setup)) return fail(Code::unavailable, "no_sums", "it has to scan");
     TopSum sum(setup, *layout);
+    for (std::size_t shard = 0; shard < partitions.size(); ++shard) TH_TRY(add_records(function, sum, shard));
+    TH_TRY(sum.open());
     for (std::size_t shard = 0; shard < partitions.size(); ++shard) {
-      const auto scan = [&](std::span<const Sums::value_type> rows, int sign) {
-        return function.emit(rows, [&](const Emitted& emitted) { return sum.add(emitted, sign, shard); });
-      };
-      const std::span rows(partitions[shard].rows);
-      const std::span others(partitions[shard].others);
-      const std::size_t stored = sum.wants_all_rows(shard) ? 0 : rows.size() - rows.size() / 8;
-      TH_TRY(scan(rows.subspan(stored), 1));
-      if (stored == 0) continue;
-      TopCells prefix(*layout);
-      const auto add_prefix = [&](std::initializer_list<std::span<const Sums::value_type>> parts,
-                                  int sign) -> Result<> {
-        for (const auto part : parts)
-          TH_TRY(function.emit(part, [&](const Emitted& emitted) { return prefix.add(emitted, 1); }));
-        Bytes record;
-        prefix.write(record, /*fine=*/(rows.size() + sign) % 3 == 0);
-        return sum.cells(shard).add(record + '\0', sign);
-      };
-      TH_TRY(add_prefix({others.first(others.size() / 2)}, -1));
-      TH_TRY(add_prefix({others.subspan(others.size() / 2), rows.first(stored)}, 1));
-      TH_TRY(scan(others.subspan(others.size() / 2), -1));
+      if (sum.is_open(shard)) TH_TRY(add_extract(function, sum, shard));
     }
     return sum.finish(function.tally({}, function.keep));
+  }
+
+ private:
+  using Rows = std::span<const Sums::value_type>;
+  // The rows before the window's first step, those of its steps, those of them to subtract, and an edge to add.
+  struct Cut {
+    explicit Cut(const Partition& partition)
+        : before(Rows(partition.others).first(partition.others.size() / 2)),
+          dead(Rows(partition.others).subspan(before.size())),
+          edge(Rows(partition.rows).last(partition.rows.size() / 8)),
+          stored(Rows(partition.rows).first(partition.rows.size() - edge.size())) {}
+
+    Rows before, dead, edge, stored;
+  };
+
+  Result<> add_records(const TopFunction& function, TopSum& sum, std::size_t shard) const {
+    const Cut cut(partitions[shard]);
+    TopCells prefix(*layout);
+    for (const auto& [parts, sign] : {std::pair(std::vector{cut.before}, -1), {{cut.dead, cut.stored}, 1}}) {
+      for (const Rows part : parts)
+        TH_TRY(function.emit(part, [&](const Emitted& emitted) { return prefix.add(emitted, 1); }));
+      Bytes record;
+      prefix.write(record, /*fine=*/(cut.stored.size() + sign) % 3 == 0);
+      TH_TRY(sum.cells(shard).add(record + '\0', sign));
+    }
+    TH_TRY(function.emit(cut.edge, [&](const Emitted& emitted) { return sum.add(emitted, 1, shard); }));
+    return function.emit(cut.dead, [&](const Emitted& emitted) { return sum.add(emitted, -1, shard); });
+  }
+
+  Result<> add_extract(const TopFunction& function, TopSum& sum, std::size_t shard) const {
+    const Cut cut(partitions[shard]);
+    std::vector<TopExtract> steps(3, TopExtract(*layout));
+    for (std::size_t step = 0; const Rows rows : {cut.before, cut.dead, cut.stored}) {
+      TH_TRY(function.emit(rows, [&](const Emitted& emitted) { return steps[step].add(emitted), Result<>(); }));
+      ++step;
+    }
+    const Bytes extract = TopExtract::write(std::array<const TopExtract*, 3>{steps.data(), &steps[1], &steps[2]});
+    TH_TRY(sum.add_opened(extract, {1, 3}, 1, shard));
+    TH_TRY(function.emit(cut.edge, [&](const Emitted& emitted) { return sum.add_opened(emitted, 1, shard); }));
+    return function.emit(cut.dead, [&](const Emitted& emitted) { return sum.add_opened(emitted, -1, shard); });
   }
 };
 
@@ -131,11 +155,13 @@ struct TopCall {
   std::uint32_t scans = 0;  // Orders that ran on all their rows.
 };
 
-// Plays a call, with a relay for each `cell` of hosts unless that is zero. `tamper` gets each reply with sketches.
+// Plays a call, with a relay for each `cell` of hosts unless that is zero. `tamper` gets each reply from stored sums.
 inline TopCall call_top(const TopFunction& function, std::span<const TopHost> hosts, std::size_t cell,
                         const abi::Budget& budget = Limits().default_budget, Bytes forecast = {},
                         const std::function<void(Bytes&)>& tamper = {}) {
   TopCall call;
+  std::uint32_t partitions = 0;
+  for (const TopHost& host : hosts) partitions += host.partitions.size();
   while (true) {
     call.focuses.push_back(focus_of(forecast));
     th::testing::Tree tree(budget, hosts.size(), forecast);
@@ -143,8 +169,8 @@ inline TopCall call_top(const TopFunction& function, std::span<const TopHost> ho
       std::vector<std::size_t> top;
       std::vector<std::size_t> behind;
       for (const TopHost& host : hosts) {
-        const Job job{.budget = budget, .ranks = {{function.keep}}, .forecast = forecast};
-        Result<Disclosure> told = host.sketch(function, job, static_cast<std::uint32_t>(hosts.size()));
+        const Job job{.budget = budget, .ranks = {{function.keep}}, .partitions = partitions, .forecast = forecast};
+        Result<Disclosure> told = host.answer(function, job, static_cast<std::uint32_t>(hosts.size()));
         if (told && tamper) tamper(told->reply);
         call.scans += told ? 0 : 1;
         (cell == 0 ? top : behind)

@@ -29,8 +29,20 @@ struct Cut {
 
 class Planner {
  public:
-  Planner(std::uint64_t family, Range window, Locate locate) : family_(family), window_(window), locate_(locate) {}
+  enum class Needs : std::uint8_t { records, extracts };
 
+  Planner(std::uint64_t family, Range window, Locate locate, Needs needs)
+      : family_(family), window_(window), locate_(locate), needs_(needs) {}
+
+  Result<WindowPlan> plan(const Cover& cover) && {
+    for (const Part& part : cover.parts) TH_TRY(add(part));
+    for (const Part& part : cover.removed) {
+      if (part.orders.overlaps(window_)) TH_TRY(add_block(part, /*is_removed=*/true));
+    }
+    return std::move(plan_);
+  }
+
+ private:
   Result<> add(const Part& part) {
     if (!part.orders.overlaps(window_)) return {};
     return part.block != nullptr ? add_block(part, /*is_removed=*/false) : add_members(part);
@@ -48,7 +60,8 @@ class Planner {
     Located at = TH_TRY(locate_(block, window_));
     at.outer = between(std::max(at.outer.begin, part.first_row), at.outer.end);
     const Series* const series = series_of_block(part, family_);
-    const std::optional<Cut> cut = series != nullptr ? nearest_steps(part, *series, at) : std::nullopt;
+    const bool serves = series != nullptr && (needs_ == Needs::records || series->place.extract_bytes != 0);
+    const std::optional<Cut> cut = serves ? nearest_steps(part, *series, at) : std::nullopt;
     if (!cut) {
       if (const Series* tried = part.node != nullptr ? part.node->find(family_) : nullptr;
           series == nullptr && !is_removed && (tried == nullptr || tried->file))
@@ -72,9 +85,6 @@ class Planner {
     return {};
   }
 
-  WindowPlan finish() && { return std::move(plan_); }
-
- private:
   // Nothing if the window's own rows are fewer than those of the edges.
   static std::optional<Cut> nearest_steps(const Part& part, const Series& series, Located at) {
     const std::uint32_t step = 1U << series.place.step_shift;
@@ -93,7 +103,7 @@ class Planner {
   }
 
   Result<> add_members(const Part& part) {
-    const Series* const series = part.node->usable(family_);
+    const Series* const series = needs_ == Needs::records ? part.node->usable(family_) : nullptr;
     const auto is_inside = [&](const Part& member) { return member.is_whole && window_.contains(member.orders); };
     for (std::uint32_t at = 0; at < part.members.size();) {
       Run run{at, at};
@@ -129,6 +139,7 @@ class Planner {
   const std::uint64_t family_;
   const Range window_;
   const Locate locate_;
+  const Needs needs_;
   WindowPlan plan_;
 };
 
@@ -141,20 +152,11 @@ const Series* series_of_block(const Part& block, std::uint64_t family) {
 }
 
 Result<WindowPlan> WindowPlan::with_sums(const Cover& cover, std::uint64_t family, Range window, Locate locate) {
-  Planner planner(family, window, locate);
-  for (const Part& part : cover.parts) TH_TRY(planner.add(part));
-  for (const Part& part : cover.removed) {
-    if (part.orders.overlaps(window)) TH_TRY(planner.add_block(part, /*is_removed=*/true));
-  }
-  return std::move(planner).finish();
+  return Planner(family, window, locate, Planner::Needs::records).plan(cover);
 }
 
-Result<WindowPlan> WindowPlan::without_sums(const rows::Layout& layout, Range window, Locate locate) {
-  Planner planner(0, window, locate);
-  for (const rows::Segment& each : layout.segments) {
-    if (each.order.overlaps(window)) TH_TRY(planner.add_live(*each.block, each.dead.get()));
-  }
-  return std::move(planner).finish();
+Result<WindowPlan> WindowPlan::with_extracts(const Cover& cover, std::uint64_t family, Range window, Locate locate) {
+  return Planner(family, window, locate, Planner::Needs::extracts).plan(cover);
 }
 
 }  // namespace th::sums

@@ -41,8 +41,8 @@ struct WindowPlan {
   };
 
   static Result<WindowPlan> with_sums(const Cover& cover, std::uint64_t family, rows::Range window, Locate locate);
-  // Edges of live rows alone.
-  static Result<WindowPlan> without_sums(const rows::Layout& layout, rows::Range window, Locate locate);
+  // Each span is of a block whose series has a TopExtract.
+  static Result<WindowPlan> with_extracts(const Cover& cover, std::uint64_t family, rows::Range window, Locate locate);
 
   absl::InlinedVector<Span, 12> spans;
   absl::InlinedVector<Edge, 12> edges;

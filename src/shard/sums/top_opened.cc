@@ -1,0 +1,101 @@
+#include "shard/sums/top_opened.h"
+
+#include "shard/sums/top_cells.h"
+
+namespace th::sums {
+namespace {
+
+constexpr std::uint32_t kClosed = UINT32_MAX;
+
+// False if it overflows.
+bool add_to(std::int64_t& sum, std::int64_t value, int sign) {
+  return !(sign > 0 ? __builtin_add_overflow(sum, value, &sum) : __builtin_sub_overflow(sum, value, &sum));
+}
+
+}  // namespace
+
+std::int64_t* OpenedKeys::sums_of(std::uint32_t number) {
+  if (sums_.size() <= number * width()) sums_.resize(keys_.size() * width());
+  return &sums_[number * width()];
+}
+
+Result<> OpenedKeys::add(const Emitted& emitted, int sign, const OpenBuckets& open) {
+  std::array<std::uint32_t, Emitted::kMostRows> numbers;
+  const std::span<const std::int64_t> keys = emitted.keys[top_->tally];
+  const std::size_t repeated = emitted.repeated.empty() ? 0 : emitted.repeated[top_->tally];
+  std::size_t entry = 0;
+  const auto enter = [&](auto key, std::int64_t id) {
+    numbers[entry] = open.has(id) ? keys_.insert(key) : kClosed;
+    if (numbers[entry] != kClosed) sums_of(numbers[entry])[top_->measures] += entry < repeated ? 0 : sign;
+    ++entry;
+  };
+  if (keys_.kind() == abi::KeyKind::bytes) {
+    for_each_text(emitted, top_->tally, [&](std::string_view key) { enter(key, id_of(key)); });
+  } else {
+    for (const std::int64_t key : keys) enter(key, key);
+  }
+  bool fits = true;
+  for (std::uint32_t measure = 0; measure < top_->measures; ++measure) {
+    const EmittedValues& values = emitted.measures[top_->first_measure + measure];
+    for (std::size_t at = 0; at < values.values.size(); ++at) {
+      const std::uint32_t number = numbers[values.entries[at]];
+      if (number != kClosed) fits &= add_to(sums_[number * width() + measure], values.values[at], sign);
+    }
+  }
+  return fits ? Result<>() : beyond_64_bits();
+}
+
+Result<> OpenedKeys::add(const abi::TallyView& entries, rows::Run rows, int sign, const OpenBuckets& open) {
+  bool fits = true;
+  const auto enter = [&](std::uint32_t number, std::uint32_t row) {
+    std::int64_t* const sums = sums_of(number);
+    for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
+      fits &= add_to(sums[measure], entries.columns[measure].values.narrow(row), sign);
+    sums[top_->measures] += sign;
+  };
+  entries.keys.visit([&](auto key_at) {
+    for (std::uint32_t row = rows.begin; row < rows.end && keys_.kind() == abi::KeyKind::integer; ++row) {
+      if (const auto key = static_cast<std::int64_t>(key_at(row)); open.has(key)) enter(keys_.insert(key), row);
+    }
+  });
+  for (std::uint32_t row = rows.begin; row < rows.end && keys_.kind() == abi::KeyKind::bytes; ++row) {
+    if (const std::string_view key = entries.bytes_key(row); open.has(id_of(key))) enter(keys_.insert(key), row);
+  }
+  return fits ? Result<>() : beyond_64_bits();
+}
+
+Result<> OpenedKeys::add_watched(std::span<const std::int64_t> cells) {
+  const abi::TallyView& watched = top_->list.keys();
+  for (std::uint32_t slot = 0; slot < watched.size(); ++slot) {
+    if (cells[top_->first_cell + slot] <= 0) continue;
+    const std::uint32_t known = keys_.size();
+    const std::uint32_t number = keys_.kind() == abi::KeyKind::bytes ? keys_.insert(watched.bytes_key(slot))
+                                                                     : keys_.insert(watched.keys.narrow(slot));
+    std::int64_t* const sums = sums_of(number);
+    for (std::uint32_t measure = 0; measure < top_->measures; ++measure) {
+      const std::int64_t sum = cells[top_->cell_of(measure) + slot];
+      if (number < known && sums[measure] != sum)
+        return fail(Code::failed, "function_trapped", "a top has two sums for one key");
+      sums[measure] = sum;
+    }
+    if (number == known) sums[top_->measures] = 1;
+  }
+  return {};
+}
+
+void OpenedKeys::write(TallyWriter& out, const abi::TallyHeader& header, Which which) const {
+  const auto sum = [this](std::uint32_t row, std::uint32_t measure) { return sums_[row * width() + measure]; };
+  TallyRows rows = first_rows(keys_.size());
+  std::erase_if(rows, [&](std::uint32_t row) { return sum(row, top_->measures) == 0; });
+  if (which == Which::best && rows.size() > header.keep) {
+    std::ranges::nth_element(rows, rows.begin() + header.keep, [&](std::uint32_t a, std::uint32_t b) {
+      return sum(a, 0) != sum(b, 0) ? sum(a, 0) > sum(b, 0) : keys_.less(a, b);
+    });
+    rows.resize(header.keep);
+  }
+  keys_.write(out, header, top_->measures, rows);
+  for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
+    out.column(abi::Merge::sum, rows.size(), [&](std::size_t at) { return sum(rows[at], measure); });
+}
+
+}  // namespace th::sums
