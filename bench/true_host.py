@@ -174,7 +174,8 @@ def choose_menu(cluster: Pinned) -> None:
     args, note = cluster.args, cluster.folder / "menu-seed"
     if "cold" in args.only:
         note.unlink(missing_ok=True)
-        for path in [path for host in cluster.hosts for path in derived_files(cluster.data_folder(host))]:
+        folders = map(cluster.data_folder, cluster.hosts + cluster.gateways)  # any node's menu would spread again
+        for path in [path for folder in folders for path in derived_files(folder)]:
             path.unlink()
     if args.menu_seed is None:
         args.menu_seed = int(note.read_text()) if note.exists() else secrets.randbits(48)

@@ -109,9 +109,8 @@ bool Keeper::is_warm(PartitionId partition) const {
   if (!families_) return menus_.menu()->items().empty();
   return std::ranges::all_of(families_->tables, [&](const auto& table) {
     const auto kept = kept_.find({partition, table.first});
-    if (kept != kept_.end()) return kept->second.made_for == table.second.signature;
-    const auto version = version_of(partition);
-    return version && version->find(table.first) == nullptr;
+    return (kept != kept_.end() && kept->second.made_for == table.second.signature) ||
+           cluster_.catalog()->find_table(table.first).second == nullptr;
   });
 }
 
@@ -176,7 +175,11 @@ void Keeper::look() {
         kept.is_due = true;
     }
   }
-  for (auto& [name, kept] : kept_) kept.is_due = kept.is_due || env_.loop.now() >= kept.next_check;
+  for (auto& [name, kept] : kept_) {
+    kept.is_due = kept.is_due || env_.loop.now() >= kept.next_check;
+    if (!kept.has_caught_up)
+      kept.has_caught_up = replicas_.status(group_of(name.first)).value_or(GroupStatus()).caught_up;
+  }
   dispatch();
 }
 
@@ -184,9 +187,10 @@ bool Keeper::may_start(Name name, const Kept& kept) const {
   if (kept.is_running || kept.owes_purge) return !kept.is_running;
   if (!kept.is_due || (kept.has_failed && env_.loop.now() < kept.next_check)) return false;
   const GroupId group = group_of(name.first);
+  if (!is_on()) return true;
   // A replica that is being repaired may come back with the same blocks.
   if (!replicas_.machine(group)) return !replicas_.status(group);
-  return families_of(name.second) != nullptr || has_settled_;
+  return kept.has_caught_up && (families_of(name.second) != nullptr || has_settled_);
 }
 
 Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
@@ -197,14 +201,18 @@ Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
                                                                                              : Pace::spare;
 }
 
+// A call needs all led partitions, and most windows are recent. So those take turns, each from its newest block back.
+// A follower is finished before the next is begun.
 void Keeper::dispatch() {
-  std::vector<std::tuple<Pace, bool, Name>> ready;
+  std::vector<std::tuple<Pace, bool, std::uint64_t, Name>> ready;
   for (const auto& [name, kept] : kept_) {
-    if (may_start(name, kept)) ready.emplace_back(pace_of(name, kept), leads(name.first), name);
+    if (!may_start(name, kept)) continue;
+    const bool is_led = leads(name.first);
+    ready.emplace_back(pace_of(name, kept), is_led, is_led ? last_turn_ - kept.turn : 0, name);
   }
   std::ranges::sort(ready, std::greater());
   bool holds_back = on_workers_ > 0;
-  for (const auto& [pace, is_led, name] : ready) {
+  for (const auto& [pace, is_led, waited, name] : ready) {
     if (pace == Pace::spare) {
       if (!in_spare_time_ && (is_led || !holds_back)) start(name, pace);
       return;
@@ -232,6 +240,7 @@ void Keeper::start(Name name, Pace pace) {
   step->room = kept.room;
   if (step->purges) ++purging_;
   kept.is_running = true;
+  kept.turn = ++last_turn_;
   kept.is_due = false;
   Task work = [step, &env = env_, &shelf = shelf_] { step->is_done = step->take(env, shelf); };
   Task done = [this, step] { finish(*step); };

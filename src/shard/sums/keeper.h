@@ -56,6 +56,8 @@ class Keeper {
 
   // One table of one replica.
   struct Kept {
+    // Until then the replica passes through earlier versions, and a step would remove the sums of later blocks.
+    bool has_caught_up = false;
     bool is_due = true;
     bool is_running = false;
     bool owes_purge = false;
@@ -64,6 +66,7 @@ class Keeper {
     std::optional<std::uint64_t> made_for;  // The signature of the families that it has last finished, or failed to.
     std::weak_ptr<const rows::Layout> layout;
     Room room;
+    std::uint64_t turn = 0;  // Of its last step.
   };
 
   struct Step;
@@ -98,12 +101,13 @@ class Keeper {
   std::shared_ptr<const Families> families_;  // Null until the artifacts of the last run's menu are loaded.
   bool composing_ = false;
   Instant composed_at_;
-  bool has_settled_ = !is_on();  // Until then, a table without families may only be missing from an old menu.
+  bool has_settled_ = false;  // Until then, a table without families may only be missing from an old menu.
 
   std::map<Name, Kept> kept_;
   std::map<PartitionId, Instant> coming_;  // Since when.
   Instant lacked_until_;
   Instant stepped_at_;
+  std::uint64_t last_turn_ = 0;
   unsigned on_workers_ = 0;
   bool in_spare_time_ = false;
 
