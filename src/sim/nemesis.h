@@ -23,6 +23,8 @@ class Nemesis {
   bool busy() const { return !leaving_.empty(); }
   // Called when a client has just been told that a write is durable: the worst moment for some faults.
   void on_acknowledgement();
+  // Removes some of the node's files of stored sums and of their menu, or gives them other bytes. It may be running.
+  void spoil_sums(NodeId node);
 
  private:
   struct Kind {

@@ -62,4 +62,13 @@ void shrink_limits(Limits& limits, fake::Random& random) {
 #undef TH_SHRINK
 }
 
+void draw_stored_sums(Limits& limits, fake::Random random) {
+  if (!random.chance(0.25)) return;
+  limits.stored_sums_percent = random.one_of<std::uint32_t>({50, 100, 100});
+  limits.memory_table_rows = random.one_of<std::uint32_t>({2, 2, 16});
+  limits.block_rows = random.one_of<std::uint32_t>({8, 8, 64});
+  log::info("limit stored_sums_percent = {}, with memory_table_rows = {} and block_rows = {}",
+            limits.stored_sums_percent, limits.memory_table_rows, limits.block_rows);
+}
+
 }  // namespace th::sim

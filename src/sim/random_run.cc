@@ -32,7 +32,7 @@ Shape random_shape(fake::Random random) {
 
 class RandomRun {
  public:
-  explicit RandomRun(std::uint64_t seed) : stage_(seed, random_shape(fake::Random(~seed))) {}
+  explicit RandomRun(std::uint64_t seed) : stage_(seed, random_shape(fake::Random(~seed))), seed_(seed) {}
 
   SeedReport run(bool verbose) {
     if (verbose) world_.print_log();
@@ -40,6 +40,7 @@ class RandomRun {
     log::info("{} nodes, {} gateways, {} partitions, {} replicas", shape.nodes, shape.gateways, shape.partitions,
               shape.replicas);
     shrink_limits(world_.limits(), random_);
+    draw_stored_sums(world_.limits(), fake::Random(seed_ << 32));
     world_.limits().default_budget.call_bytes *= 1 + shape.partitions / 9;  // Each host sends its own words.
     const Counts probes_before = probe_counts();
     if (random_.chance(0.15) && shape.founders == 0) interrupt_formation();
@@ -98,6 +99,10 @@ class RandomRun {
     every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
     if (random_.chance(0.2)) every(3s, &RandomRun::redeploy);
     every(random_.one_of<Duration>({1s, 3s}), &RandomRun::survey);
+    if (world_.limits().stored_sums_percent > 0) {
+      every(random_.one_of<Duration>({10s, 2min}), &RandomRun::purge);
+      every(random_.one_of<Duration>({2s, 1min}), &RandomRun::spoil_sums);
+    }
     nemesis_.start();
     world_.run_until([this] { return !clean(); }, kFaultyTime);
     suffering_ = false;
@@ -238,6 +243,16 @@ class RandomRun {
     if (stage_.callers.declared(number)) stage_.callers.revisit(number - 1);  // The call that it followed.
   }
 
+  // Under faults most fail, after some nodes have done their part.
+  void purge() {
+    bed_.send(random_.pick(bed_.nodes()), purge_table(), 30s, [this](const Reply& reply) {
+      log::info("a purge: {}", describe(reply));
+      if (reply && reply->status == 200) ++stage_.counts["purge.done"];
+    });
+  }
+
+  void spoil_sums() { nemesis_.spoil_sums(random_.pick(bed_.nodes())); }
+
   void redeploy() {
     const Guest& guest = guests()[random_.below(guests().size())];
     stage_.redeploy(guest, random_.pick(bed_.nodes()), judge_change("a deploy"));
@@ -263,6 +278,7 @@ class RandomRun {
   }
 
   Stage stage_;
+  const std::uint64_t seed_;
   Testbed& bed_ = stage_.bed;
   fake::World& world_ = bed_.world();
   fake::Random& random_ = bed_.random();

@@ -40,12 +40,20 @@ WORDY_LIMITS: dict[str, tuple[float, list[object]]] = {
     "slice_rows": (0.3, [2048]),
     "row_cache_bytes": (0.3, ["32MiB"]),
 }
+# Only sealed blocks have stored sums, so those come with small ones.
+SUMS_CHANCE = 0.5
+SUMS_LIMITS: dict[str, tuple[float, list[object]]] = {
+    "stored_sums_percent": (1, [50, 100]),
+    "memory_table_rows": (1, [8, 32, 256]),
+    "block_rows": (1, [64, 500, 4096]),
+}
 
 
 def draw_limits(seed: str, wordy: bool) -> dict[str, object]:
     """Each limit has its own generator, so a change to the table leaves the other limits of a seed as they were."""
     drawn = {}
-    for name, (chance, values) in (LIMITS | WORDY_LIMITS if wordy else LIMITS).items():
+    sums = SUMS_LIMITS if Random(f"{seed} sums").random() < SUMS_CHANCE else {}
+    for name, (chance, values) in (LIMITS | sums | (WORDY_LIMITS if wordy else {})).items():
         random = Random(f"{seed} {name}")
         if random.random() < chance:
             drawn[name] = random.choice(values)

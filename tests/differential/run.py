@@ -23,7 +23,7 @@ from . import calls, model, queries
 from .model import Compare, Condition, Question
 from .owners import Owners
 from .questions import SECOND, StandingQuestion
-from .schema import AXIS, EXACT_NUMBERS, KEY, Row, Type, draw_schema, weighted
+from .schema import AXIS, EXACT_NUMBERS, KEY, TABLE, Row, Type, draw_schema, weighted
 from .shapes import YEAR_2024_US, any_size
 from .source import service_source
 from .stages import LOOKUP, Function, Holder, Order, Stage, draw_stages
@@ -34,6 +34,7 @@ from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
 STAGES = 9
 STEPS = 60
 SQL_CHANCE = 0.04  # That rankings in SQL come before a step.
+SUMS_CHANCE = 0.08  # That a step for stored sums does, on a cluster that has them.
 # Calls that are sent at once, so that they share waves and find one another's work half done.
 AT_ONCE = 6
 # A table gets fewer steps if the model would otherwise read more rows than this, about five seconds' worth.
@@ -71,6 +72,7 @@ class Run:
         self._folder, self._verbose, self._began = folder, verbose, time.monotonic()
         self._random = random = Random(seed)
         self._sql_random = Random(f"{seed} sql")  # Its own, so that a seed's other requests do not depend on it.
+        self._sums_random = Random(f"{seed} sums")  # Likewise.
         self._wordy = is_wordy(seed)
         self._schema = draw_schema(random)
         if self._wordy:
@@ -85,6 +87,7 @@ class Run:
         self._table: Table
         self._owners: Owners
         self._questions: list[StandingQuestion] = []
+        self._rankings: list[queries.Ranking] = []  # The last that were drawn for this table.
         self._query_chance = 0.0
         self._failed_stages: set[int] = set()
         self._bring_back: Callable[[], None] | None = None
@@ -139,6 +142,8 @@ class Run:
                 break
             if self._sql_random.random() < SQL_CHANCE:
                 self._ask_in_sql()
+            if self._target.stores_sums and self._sums_random.random() < SUMS_CHANCE:
+                weighted(self._sums_random, {self._repeat_sql: 3, self._spoil_sums: 2, self._purge: 1})()
             weighted(random, steps)()
             if step >= STEPS // 3 and len(self._table.schema.columns) < len(self._schema.columns):
                 self._add_column()
@@ -171,6 +176,7 @@ class Run:
         self._owners.change([row[KEY] for row in self._table.rows.values()][:MOST_OWNERS])
         self._query_chance = random.choice([0, 0, 0, 0.5])
         self._failed_stages.clear()
+        self._rankings = []
         self._questions = [self._draw_question() for _ in range(random.choice([2, 4, 8]))]
 
     def _changed_column(self) -> int | None:
@@ -303,7 +309,13 @@ class Run:
     def _ask_in_sql(self, for_lexicon: bool = False) -> None:
         rows = list(self._table.rows.values())
         self._note("rankings in SQL")
-        for ranking in queries.draw_rankings(self._sql_random, self._table.schema, rows, for_lexicon):
+        self._rankings = queries.draw_rankings(self._sql_random, self._table.schema, rows, for_lexicon)
+        self._repeat_sql()
+
+    def _repeat_sql(self) -> None:
+        """Only a question that has been asked before has stored sums."""
+        rows = list(self._table.rows.values())
+        for ranking in self._rankings:
             call = ranking.call()
             response = self._target.call(call)
             if self._is_cramped(response):
@@ -395,6 +407,19 @@ class Run:
         self._ask(questions)
         table.put()
         self.outcome.counts["expiries"] += 1
+
+    # ---- Stored sums
+
+    def _spoil_sums(self) -> None:
+        self._note("spoil the files of sums")
+        self._target.derived_files.spoil_sums()
+
+    def _purge(self) -> None:
+        if self._bring_back is None:
+            self._note("purge")
+            self._target.cluster.await_healthy()
+            self._target.cluster.cli("table", "purge", TABLE)
+            self.outcome.counts["purges"] += 1
 
     # ---- Deploys
 

@@ -18,7 +18,7 @@ from random import Random
 from typing import Any
 
 from tests import harness
-from tools.faultrun.slice_files import SliceFiles
+from tools.faultrun.derived_files import DerivedFiles
 
 from .calls import Call
 from .limits import draw_limits
@@ -29,7 +29,7 @@ DEADLINE = "Tallyhost-Deadline-Ms"
 CALL_DEADLINE_MS = 5000
 # Counters that are printed with the total, to show which paths the seeds reached.
 PATH_COUNTERS = re.compile(
-    r"^tallyhost_(\w*(?:partial|cop[yi]|slice|reuse|relay|hand_over|election)\w*)(?<!seconds)_total\S* (\d+)", re.M
+    r"^tallyhost_(\w*(?:partial|cop[yi]|slice|sums|reuse|relay|hand_over|election)\w*)(?<!seconds)_total\S* (\d+)", re.M
 )
 
 
@@ -62,7 +62,7 @@ class Target:
         self.limits: dict[str, object] = {}
         self.cluster: harness.Cluster
         self._folder, self._partitions, self._wordy = folder, partitions, wordy
-        self._slice_files = SliceFiles(folder, partitions)
+        self.derived_files = DerivedFiles(folder, partitions)
         self._defaults = {}
         for name, value in tomllib.loads(harness.tallyhost("node", "--show-config").stdout)["limits"].items():
             parts = value if isinstance(value, dict) else {"": value}
@@ -86,7 +86,7 @@ class Target:
         if random.random() < 0.5:
             self.cluster.kill(*self.cluster.ids)
         self.cluster.down()
-        self._slice_files.spoil()
+        self.derived_files.spoil()
         self._up(random)
 
     def restore(self, random: Random) -> None:
@@ -100,6 +100,10 @@ class Target:
         self.cluster.cli("restore", backup)
         self.cluster.cli("accept-time")
         shutil.rmtree(backup)
+
+    @property
+    def stores_sums(self) -> bool:
+        return "stored_sums_percent" in self.limits
 
     def grow(self) -> None:
         self.shape["nodes"] += 1

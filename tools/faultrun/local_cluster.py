@@ -14,8 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from .client import http_request
+from .derived_files import DerivedFiles
 from .record import RecordWriter
-from .slice_files import SliceFiles
 from .switchboard import Switchboard
 
 FIRST_PORT = int(os.environ.get("TALLYHOST_TEST_PORTS", "17001").partition("-")[0])
@@ -28,8 +28,9 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
-    # And slices, abridged tops and moves of leaders.
+    # And slices, stored sums, abridged tops and moves of leaders.
     "slice_rows": "64",
+    "stored_sums_percent": "50",
     "compare_reuse_one_in": "16",
     "balance_from_rows": "1",
     "balance_above_percent": "0",
@@ -48,7 +49,7 @@ class Node:
         self.host = f"127.{1 + os.getpid() // 250 % 250}.{os.getpid() % 250}.{number}"
         self.url = f"http://{self.host}:{CLIENT_PORT}"
         self.data = folder / f"node-{number}"
-        self.slice_files = SliceFiles(self.data, number)
+        self.derived_files = DerivedFiles(self.data, number)
         self.copy = folder / f"node-{number}.copy"
         self.log = folder / f"node-{number}.log"
         self.boot_memory = boot_folder / str(number)
@@ -141,7 +142,7 @@ class LocalCluster:
         command += [f"--listen={node.host}:{CLIENT_PORT}", f"--peer-listen={node.host}:{PEER_PORT}"]
         command += [f"--advertise={node.host}:{RELAY_PORT}", f"--seeds={seeds}", f"--secret-file={self._secret}"]
         command += [f"--set={name}={value}" for name, value in self._limits.items()]
-        node.slice_files.spoil()
+        node.derived_files.spoil()
         environment = {**os.environ, "TALLYHOST_BOOT_DIR": str(node.boot_memory)}
         with node.log.open("ab") as log:
             node.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)

@@ -13,6 +13,8 @@ COUNTERS = (
     "slice_orders_total",
     "slice_files_read_total",
     "slice_waits_total",
+    "sums_orders_total",
+    "sums_steps_total",
     "key_files_made_total",
     "row_cache_loads_total",
     "reuse_comparisons_total",
