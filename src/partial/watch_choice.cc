@@ -40,6 +40,7 @@ double WatchChoice::Sample::sure(double gains, double variance, double deviation
 
 void WatchChoice::weigh(const KeySample& sample, Source source) {
   const TallyRows keys = keys_.insert(read_key_list(sample.keys, keys_.kind()).value());
+  Sample weighed{source, weighed_++};
   most_keys_ = std::max(most_keys_, keys.size() + sample.other_keys);
   if (keys.size() < keep_) return;
   std::vector<KeySample::Weight> best = sample.weights;
@@ -47,7 +48,6 @@ void WatchChoice::weigh(const KeySample& sample, Source source) {
   best.resize(keep_);
   const double bar = best.back().sum;
   // Where single rows decide who wins, no list helps, and the rows are few enough to scan.
-  Sample weighed{source};
   const auto is_clear = [&](const KeySample::Weight& key) { return weighed.sure(key.gains, key.squares, kClear) > 0; };
   if (bar < 1 || std::ranges::count_if(best, is_clear) < keep_ - keep_ / 4) return;
 
@@ -57,6 +57,16 @@ void WatchChoice::weigh(const KeySample& sample, Source source) {
     heavy.gains < kKeyInTheMean ? void(weighed.other_gains += heavy.gains) : weighed.heavy.push_back(heavy);
   }
   samples_.push_back(std::move(weighed));
+}
+
+bool WatchChoice::has_own_leaders() const {
+  if (samples_.empty() || samples_.back().number + 1 != weighed_) return false;
+  std::vector<bool> is_heavy(keys_.size());
+  for (const Heavy& heavy : samples_[0].heavy)
+    is_heavy[heavy.key] = samples_[0].number == 0 && heavy.gains >= kWatchedKey;
+  return std::ranges::any_of(samples_.back().heavy, [&](const Heavy& heavy) {
+    return !is_heavy[heavy.key] && samples_.back().sure(heavy.gains, heavy.variance, kClear) > 2 * kWatchedKey;
+  });
 }
 
 std::int64_t WatchChoice::id(std::uint32_t key) const {

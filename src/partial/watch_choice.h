@@ -34,6 +34,10 @@ class WatchChoice {
   // The sample is from SampleSum::heaviest().
   void weigh(const KeySample& sample, Source source);
 
+  // Whether the latest sample clearly has a leader that is light in the first one. Otherwise its filter needs no keys
+  // of its own.
+  bool has_own_leaders() const;
+
   // Whether it should be replaced, if it has been used for windows like the samples.
   bool fails(const WatchList& list) const;
   // Whether the samples have each of its keys.
@@ -51,6 +55,7 @@ class WatchChoice {
   };
   struct Sample {
     Source source;
+    std::size_t number = 0;    // Among all that were weighed.
     std::vector<Heavy> heavy;  // The heaviest first.
     double other_gains = 0;
 
@@ -68,6 +73,7 @@ class WatchChoice {
   std::uint64_t most_keys_ = 0;  // Of any sample.
   KeySet keys_;
   std::vector<Sample> samples_;  // Those whose bar is clear.
+  std::size_t weighed_ = 0;
 };
 
 }  // namespace th

@@ -14,6 +14,7 @@ constexpr std::size_t kPeriods = kFirstRecentPeriod + kRecentParts.size();
 
 // A filter that passes few rows has up to so many times as many read.
 constexpr std::uint64_t kMostForRareFilters = 8;
+constexpr std::uint64_t kMostForRareFiltersOverAllRows = 24;
 constexpr std::uint64_t kLeastRowsOfAPartition = 1024;
 // The rows of a block for each key that is cheaper to sum whole than to watch: 128 keys by default.
 constexpr std::uint32_t kBlockRowsForAWholeKey = 1024;
@@ -48,7 +49,7 @@ std::uint32_t TopAudit::longest_top() const {
 }
 
 TakeSurvey TopAudit::request(std::size_t partitions) const {
-  const std::uint64_t rarity = std::clamp<std::uint64_t>(read_rows_ / (matched_rows_ + 1), 1, kMostForRareFilters);
+  const std::uint64_t rarity = std::min(rarity_, period_ == 0 ? kMostForRareFiltersOverAllRows : kMostForRareFilters);
   const std::uint64_t rows = WatchChoice::sample_rows(longest_top()) / std::max<std::size_t>(partitions, 1);
   return {.job = scope_.items[item_]->job,
           .period = period_at(period_),
@@ -87,23 +88,36 @@ bool TopAudit::has_local_tops() const {
   return tops_ && std::ranges::any_of(*tops_, [](const Top& top) { return top.listed.is_local; });
 }
 
+// Most filters have the same leaders as all rows do, and a rare one is dear to sample.
+bool TopAudit::needs_more_periods() const {
+  if (period_ != 0) return true;
+  if (item_ == 0) return scope_.reach != Reach::new_filters;
+  return std::ranges::any_of(*tops_, &WatchChoice::has_own_leaders, &Top::choice);
+}
+
 void TopAudit::end_survey() {
   const bool is_first = item_ == 0 && period_ == 0;
   if (is_first) is_table_small_ = is_complete_;
+  // A filter's first survey tells how rare its rows are, and may then have to be taken again.
+  const std::uint64_t rarity = read_rows_ / (matched_rows_ + 1);
+  const bool is_repeated = rarity_ == 1 && rarity > 1 && !is_complete_;
   for (Top& top : tops_ ? std::span(*tops_) : std::span<Top>()) {
-    top.choice.weigh(top.sum.heaviest(WatchChoice::sample_keys(longest_top())),
-                     {.filter = static_cast<std::uint32_t>(item_),
-                      .spread = top.listed.is_local ? std::max(top.partitions, 1U) : 1,
-                      .is_certain = is_first && is_table_small_});
+    const WatchChoice::Source source{.filter = static_cast<std::uint32_t>(item_),
+                                     .spread = top.listed.is_local ? std::max(top.partitions, 1U) : 1,
+                                     .is_certain = is_first && is_table_small_};
+    if (!is_repeated) top.choice.weigh(top.sum.heaviest(WatchChoice::sample_keys(longest_top())), source);
     top.sum = SampleSum(top.sum.keys().kind());
     top.partitions = 0;
   }
+  rarity_ = std::max(rarity_, rarity);
+  read_rows_ = matched_rows_ = 0;
+  is_complete_ = true;
   // Without any top to watch, or any host that answers, the other surveys would tell no more.
   if (!tops_ || tops_->empty()) item_ = scope_.items.size();
-  if (is_done() || ++period_ < kPeriods) return;
+  if (is_done() || is_repeated || (needs_more_periods() && ++period_ < kPeriods)) return;
   period_ = first_period(scope_.reach);
   ++item_;
-  read_rows_ = matched_rows_ = 0;
+  rarity_ = 1;
 }
 
 bool TopAudit::has_seen(const TopLayout& layout) const {

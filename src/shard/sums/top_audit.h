@@ -11,7 +11,8 @@ namespace th::sums {
 class TopAudit {
  public:
   // Only one of all periods and all filters can tell that a key is no longer needed.
-  enum class Reach : std::uint8_t { recent_periods, all_periods, everything };
+  // With `new_filters`, the first item is known, and serves only to compare the others with.
+  enum class Reach : std::uint8_t { recent_periods, new_filters, everything };
 
   struct Scope {
     std::vector<Menu::Item> items;  // Of one function. The first is likely to pass most rows.
@@ -22,6 +23,7 @@ class TopAudit {
 
   TopAudit(Scope scope, const Limits& limits);
 
+  const Scope& scope() const { return scope_; }
   bool is_done() const { return item_ == scope_.items.size(); }
   // The survey that is due, for so many partitions in all. The caller fills in those of each host.
   TakeSurvey request(std::size_t partitions) const;
@@ -50,6 +52,7 @@ class TopAudit {
     std::uint32_t partitions = 0;
   };
 
+  bool needs_more_periods() const;
   Result<> add(const Survey& survey, Host host);
   std::uint32_t longest_top() const;
 
@@ -60,8 +63,9 @@ class TopAudit {
   std::optional<std::vector<Top>> tops_;
   bool has_gaps_ = false;
   bool is_table_small_ = false;
+  std::uint64_t rarity_ = 1;  // The rows for each one that passes the filter under way.
 
-  // Of the item under way.
+  // Of the survey under way.
   std::uint64_t read_rows_ = 0;
   std::uint64_t matched_rows_ = 0;
   bool is_complete_ = true;

@@ -93,7 +93,6 @@ void TopAuditor::look() {
 }
 
 void TopAuditor::start(const Menu& menu, TopAudit::Scope scope) {
-  if (running_) schedules_.at(running_->function).on_failure();
   audits_.Increment();
   std::map<NodeId, std::vector<PartitionId>> led;
   const Catalog& catalog = *cluster_.catalog();
@@ -142,7 +141,6 @@ void TopAuditor::on_answers(const std::shared_ptr<Audit>& audit, TopAudit::Host 
   if (!audit->hosts.empty() && audit->steps.has_seen_hosts())
     return audit->steps.is_done() ? conclude(audit) : ask(audit, TopAudit::Host::counted);
   TH_PROBE("sums.audit_failed");
-  schedules_.at(audit->function).on_failure();
   running_ = nullptr;
 }
 
@@ -162,21 +160,20 @@ void TopAuditor::conclude(const std::shared_ptr<Audit>& audit) {
 void TopAuditor::publish(const Audit& audit, std::optional<TopLayout::Edition> edition) {
   const Instant now = env_.loop.now();
   AuditSchedule& schedule = schedules_.at(audit.function);
-  if (menu_.menu()->watched_by(audit.function) != audit.watched) return schedule.on_failure();
+  if (menu_.menu()->watched_by(audit.function) != audit.watched) return;
 
   using Editions = std::vector<TopLayout::Edition>;
   Editions editions = audit.layouts.empty() ? Editions() : decode<Editions>(audit.watched->lists).value();
   if (!schedule.needs_old_editions(now)) editions.resize(std::min<std::size_t>(editions.size(), 1));
   const bool is_audited = std::ranges::all_of(std::views::take(audit.were_seen, std::ssize(editions)), std::identity());
-  if (edition && editions.size() < kMostEditions) {
-    TH_PROBE("sums.new_edition");
-    editions_.Increment();
-    editions.insert(editions.begin(), *std::move(edition));
-    schedule.on_new_edition(now);
-  }
+  const bool changes = edition && editions.size() < kMostEditions;
+  if (changes) editions.insert(editions.begin(), *std::move(edition));
   const Epoch audited = is_audited ? audit.began : audit.watched->audited;
-  if (menu_.set_watched({audit.function, encode(editions), audited}) && !audit.watched)
-    schedule.on_first_list(audit.steps.is_table_small(), now);
+  if (!menu_.set_watched({audit.function, encode(editions), audited})) return;
+  schedule.on_verdict(audit.steps, changes, now);
+  if (!changes) return;
+  TH_PROBE("sums.new_edition");
+  editions_.Increment();
 }
 
 }  // namespace th::sums

@@ -6,6 +6,7 @@ namespace {
 constexpr std::size_t kMostFilters = 32;
 constexpr std::size_t kRecentFilters = 4;
 constexpr Duration kLeastGap = 500ms;
+constexpr int kLeastUnitsOfAGap = 8;
 constexpr int kMostUnitsOfAGap = 40;
 constexpr int kUnitsOfAnOldEdition = 8;
 
@@ -20,32 +21,24 @@ std::vector<abi::Rank> longest_ranks(std::span<const Menu::Item> items) {
 
 }  // namespace
 
-void AuditSchedule::widen_gap() { gap_ = std::max(kLeastGap, std::min(2 * gap_, kMostUnitsOfAGap * unit_)); }
-
 std::optional<TopAudit::Scope> AuditSchedule::take_due(std::vector<Menu::Item> items, List list, Instant now) {
   using enum TopAudit::Reach;
-  if (std::exchange(ranks_, longest_ranks(items)) != longest_ranks(items)) filters_.clear();
+  if (now < next_attempt_) return std::nullopt;
+  TopAudit::Scope scope{.ranks = longest_ranks(items),
+                        .is_after_purge = list == List::from_before_purge && now >= next_after_purge_};
   std::ranges::stable_partition(items, [](const Menu::Item& item) { return item->job.inputs[0].filters.empty(); });
+  // Calls scan until there is a first list.
   items.resize(std::min(items.size(), list == List::none ? 1 : kMostFilters));
-  TopAudit::Scope scope{.ranks = ranks_, .is_after_purge = list == List::from_before_purge && now >= next_after_purge_};
   const auto is_known = [this](const Menu::Item& item) { return filters_.contains(item->key.filters); };
+  const auto others = std::span(items).subspan(1);
 
-  if (list == List::none) {
-    if (now < next_recent_) return std::nullopt;
-    widen_gap();
-    scope.reach = all_periods;
-  } else if (scope.is_after_purge || now >= next_whole_) {
-    widen_gap();
-    next_whole_ = now + gap_;
-    next_after_purge_ = now + (scope.is_after_purge ? unit_ : 0us);
-    filters_.clear();
+  if (list == List::none || scope.is_after_purge || now >= next_whole_ || scope.ranks != ranks_ ||
+      !is_known(items[0])) {
     scope.reach = everything;
-  } else if (!std::ranges::all_of(items, is_known) && now >= next_attempt_) {
-    std::erase_if(items, is_known);
-    next_attempt_ = now + kLeastGap;
-    scope.reach = all_periods;
+  } else if (!std::ranges::all_of(others, is_known)) {
+    items.erase(std::remove_if(items.begin() + 1, items.end(), is_known), items.end());
+    scope.reach = new_filters;
   } else if (now >= next_recent_) {
-    const auto others = std::span(items).subspan(1);
     const auto first = static_cast<std::ptrdiff_t>(rotation_ % std::max<std::size_t>(others.size(), 1));
     std::ranges::rotate(others, others.begin() + first);
     rotation_ += kRecentFilters - 1;
@@ -54,18 +47,28 @@ std::optional<TopAudit::Scope> AuditSchedule::take_due(std::vector<Menu::Item> i
   } else {
     return std::nullopt;
   }
-  if (scope.reach != all_periods || list == List::none) next_recent_ = now + (list == List::none ? gap_ : unit_);
-  for (const Menu::Item& item : items) {
-    if (scope.reach != recent_periods) filters_.insert(item->key.filters);
-  }
+  pause_ = std::max(kLeastGap, std::min(2 * pause_, kMostUnitsOfAGap * unit_));
+  next_attempt_ = now + pause_;
   scope.items = std::move(items);
   return scope;
 }
 
-void AuditSchedule::on_first_list(bool is_table_small, Instant now) {
-  gap_ = is_table_small ? kLeastGap : 4 * unit_;
-  next_whole_ = now + gap_;
-  next_recent_ = now + unit_;
+void AuditSchedule::on_verdict(const TopAudit& audit, bool has_changed, Instant now) {
+  const TopAudit::Scope& scope = audit.scope();
+  pause_ = {};
+  next_attempt_ = now + kLeastGap;
+  if (has_changed) changed_at_ = now;
+  if (scope.is_after_purge) next_after_purge_ = now + unit_;
+  if (scope.reach != TopAudit::Reach::new_filters) next_recent_ = now + unit_;
+  if (scope.reach == TopAudit::Reach::everything) {
+    // A small table is cheap to audit, and may soon be quite another.
+    const Duration least = audit.is_table_small() ? kLeastGap : kLeastUnitsOfAGap * unit_;
+    gap_ = std::max(least, std::min(2 * gap_, kMostUnitsOfAGap * unit_));
+    next_whole_ = now + gap_;
+    ranks_ = scope.ranks;
+    filters_.clear();
+  }
+  for (const Menu::Item& item : scope.items) filters_.insert(item->key.filters);
 }
 
 bool AuditSchedule::needs_old_editions(Instant now) const { return now < changed_at_ + kUnitsOfAnOldEdition * unit_; }
