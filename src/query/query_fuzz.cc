@@ -13,12 +13,15 @@ namespace th::query {
 namespace {
 
 void check_stage(const Round& round) {
-  const abi::Input& input = round.program()->manifest().stages[0].inputs[0];
-  TH_CHECK(bind_scan(TableId(1), test_catalog().tables.at("t").schema, input, round.plan().filters[0]).has_value());
+  for (std::size_t at = 0; const abi::Input& input : round.program()->manifest().stages[0].inputs)
+    TH_CHECK(
+        bind_scan(TableId(1), test_catalog().tables.at("t").schema, input, round.plan().filters[at++]).has_value());
 }
 
 Result<std::string> answer_to(const std::string& sql, Level level) {
-  return to_json(TH_TRY(answer(TH_TRY(start_sql(sql, level)), 2, kTestAllowance, check_stage)), kTestAllowance);
+  Allowance allowance = kTestAllowance;
+  if (sql.size() % 2 == 0) allowance.budget.call_bytes = 1_KiB;  // So that hosts join.
+  return to_json(TH_TRY(answer(TH_TRY(start_sql(sql, level)), 2, allowance, check_stage)), allowance);
 }
 
 void ask(const std::string& sql) {
@@ -75,6 +78,7 @@ void fuzz(std::string_view bytes) {
   ask(fmt::format("select l, {} from t left join {} on k = g and {} order by 2 limit 2", first, other, second));
   ask(fmt::format("select count({}), sum(z.c) from {} left join t on m = {} left join t z on z.b = l", first, other,
                   second));
+  ask(fmt::format("select l, max({}) from t left join {} on k = a and {} group by 1", first, other, second));
   if (const Result<Question> question = question_of({.body = text}))
     std::ignore = parse(question->sql, question->parameters);
   const std::vector<Parameter> given{Literal{true, text}, Parameter(), std::vector<Literal>(2, {false, "1"})};

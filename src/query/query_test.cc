@@ -92,11 +92,10 @@ TEST(Query, RowsWithoutEndMeetACap) {
 }
 
 // Changes each byte of the function's arguments in turn, and counts the sound encodings that are refused.
-int refuse_or_run_damaged(const std::string& sql) {
+int refuse_or_run_damaged(const Bytes& whole) {
   class Discard final : public EmitSink {
     Result<> add(const Emitted& /*emitted*/) override { return {}; }
   };
-  const Bytes whole = first_round(sql)->plan().args;
   int refused = 0;
   for (std::size_t at = 0; at < whole.size(); ++at) {
     for (const char byte : {0, 1, 2, 3, 5, 9, 20, 127}) {
@@ -106,7 +105,7 @@ int refuse_or_run_damaged(const std::string& sql) {
       const Result<abi::Stage> stage = plan ? describe(*plan) : std::unexpected(plan.error());
       refused += plan && !stage ? 1 : 0;
       if (!stage) continue;
-      TestRows rows(stage->inputs[0], 1);
+      TestRows rows(*stage, 1);
       Discard sink;
       std::ignore = run_rows(*plan, rows, sink, kTestAllowance);
     }
@@ -123,7 +122,25 @@ TEST(Query, ADamagedPlanIsRefusedOrRunsSafely) {
         "n "
         "from t where d or g > 0 window w as (partition by a order by g range 2 preceding)) x where n = 1 group by b",
         "select * from t where a % 3 = 1 or b like 'a%' order by c, b desc, e desc nulls first limit 2"})
-    EXPECT_GT(refuse_or_run_damaged(sql), 100) << sql;
+    EXPECT_GT(refuse_or_run_damaged(first_round(sql)->plan().args), 100) << sql;
+}
+
+TEST(Query, HostsJoinByThePartitionKeyOnlyIfItHasManyValues) {
+  static Bytes joining;
+  const auto see = [](const Round& round) {
+    if (round.plan().filters.size() == 2) joining = round.plan().args;
+  };
+  const Step step =
+      start_sql("select y.b, count(*) from t x left join t y on x.a = y.a and x.g <= y.g group by 1").value();
+  const auto count_under = [&](std::uint64_t call_bytes) {
+    Allowance allowance = kTestAllowance;
+    allowance.budget.call_bytes = call_bytes;
+    return to_json(answer(step, 2, allowance, see).value(), allowance).value();
+  };
+  const std::string on_coordinator = count_under(1_MiB);
+  EXPECT_EQ(joining, "");
+  EXPECT_EQ(count_under(1_KiB), on_coordinator);
+  EXPECT_GT(refuse_or_run_damaged(joining), 50);
 }
 
 TEST(Query, AWrappedSelectKeepsItsFunctionItsFiltersAndItsTop) {

@@ -39,8 +39,9 @@ std::optional<Parameter> parameter_of(Json& value, json_type type) {
   std::vector<Literal> list;
   const auto take = [&](Json& item, json_type own) {
     std::optional<Literal> literal = literal_of(item, own);
-    if (literal) list.push_back(*std::move(literal));
-    return literal.has_value();
+    if (!literal) return false;
+    list.push_back(*std::move(literal));
+    return true;
   };
   return read_array(value, take) ? std::optional<Parameter>(std::move(list)) : std::nullopt;
 }
@@ -54,8 +55,9 @@ bool read_body(const std::string& text, Question& question) {
     return false;
   const auto take = [&](Json& item, json_type type) {
     std::optional<Parameter> parameter = parameter_of(item, type);
-    if (parameter) question.parameters.push_back(*std::move(parameter));
-    return parameter.has_value();
+    if (!parameter) return false;
+    question.parameters.push_back(*std::move(parameter));
+    return true;
   };
   std::set<std::string, std::less<>> seen;
   for (auto field : body) {

@@ -29,7 +29,8 @@ Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_p
 // One pass of the planner. It asks for the rows of trees in the same order each time, up to the first that is unknown.
 class Planning final : public Surroundings {
  public:
-  Planning(const Asked& asked, std::span<const Relation> known) : asked_(asked), known_(known) {}
+  Planning(const Asked& asked, std::span<const Relation> known, std::uint64_t call_bytes)
+      : asked_(asked), known_(known), call_bytes_(call_bytes) {}
 
   Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.catalog->level); }
   const Tree& unknown() const { return unknown_; }
@@ -37,6 +38,8 @@ class Planning final : public Surroundings {
   Result<Table> find_table(const TableName& name) const override {
     return query::find_table(name, asked_.question, *asked_.catalog);
   }
+
+  std::uint64_t call_bytes() const override { return call_bytes_; }
 
   const Relation* rows_of(const Tree& tree) override {
     if (given_ < known_.size()) return &known_[given_++];
@@ -47,6 +50,7 @@ class Planning final : public Surroundings {
  private:
   const Asked& asked_;
   const std::span<const Relation> known_;
+  const std::uint64_t call_bytes_;
   std::size_t given_ = 0;
   Tree unknown_;
 };
@@ -76,7 +80,7 @@ struct Round::Progress {
 
 Result<std::vector<Heading>> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
   const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog)));
-  return TH_TRY(Planning(*asked, {}).run()).headings;
+  return TH_TRY(Planning(*asked, {}, 0).run()).headings;
 }
 
 Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,
@@ -100,10 +104,16 @@ Result<Step> Round::resume(std::string_view partial, const Allowance& allowance)
 }
 
 Error Round::with_advice(Error error) const {
-  if (error.code == Code::budget && error.reason != "overflow" && std::get<StagePlan>(stage_->plan).lists_rows) {
-    error.detail +=
-        fmt::format("; the query needs too many rows of {}: give it a condition or a LIMIT, or use `tallyhost export`",
-                    std::get<StagePlan>(stage_->plan).rows.table);
+  const auto& stage = std::get<StagePlan>(stage_->plan);
+  if (error.code != Code::budget || error.reason == "overflow") return error;
+  if (stage.purpose == StagePlan::Purpose::rows) {
+    error.detail += fmt::format("; for so many rows of {}, give a condition or a LIMIT, or use `tallyhost export`",
+                                stage.rows.table);
+  } else if (error.reason != "cpu" && error.reason != "rows") {
+    error.detail += fmt::format(
+        "; {} of {} would need a shuffle of rows, which is not supported",
+        stage.purpose == StagePlan::Purpose::join ? "a join on so many values" : "so many groups or distinct values",
+        stage.rows.table);
   }
   return error;
 }
@@ -113,7 +123,7 @@ Result<Step> Round::advance(Progress progress, Work& work) {
   while (true) {
     work.hold_only(progress.size_bytes);
     if (!progress.tree) {
-      Planning planning(*progress.asked, progress.known);
+      Planning planning(*progress.asked, progress.known, work.budget().call_bytes);
       QueryPlan plan = TH_TRY(planning.run());
       progress.tree = planning.unknown() ? planning.unknown() : plan.tree;
       if (!planning.unknown()) progress.whole = std::move(plan);

@@ -34,11 +34,11 @@ inline Result<Step> start_sql(const std::string& sql, Level level = this_release
 // One partition whose chunks each have the same five rows, with values at the ends of their types.
 class TestRows final : public ColumnSource {
  public:
-  TestRows(const abi::Input& input, std::uint64_t chunks) : input_(input), chunks_(chunks) {}
+  TestRows(const abi::Stage& stage, std::uint64_t chunks) : inputs_(stage.inputs), chunks_(inputs_.size(), chunks) {}
 
   Result<bool> next_partition() override { return !std::exchange(is_open_, true); }
 
-  Result<std::uint32_t> next_columns(std::uint32_t /*input*/, std::span<CellColumn> columns) override {
+  Result<std::uint32_t> next_columns(std::uint32_t input, std::span<CellColumn> columns) override {
     static constexpr std::array<std::int64_t, kRows> kWide{0, -1, 250, INT64_MAX, INT64_MIN};
     static constexpr std::array<std::int32_t, kRows> kNarrow{0, -1, 7, INT32_MAX, INT32_MIN};
     static constexpr std::array<double, kRows> kReals{0, -0.0, 0.1, 1.7e308, -5e-324};
@@ -46,21 +46,21 @@ class TestRows final : public ColumnSource {
     static constexpr std::array<std::uint8_t, kRows> kFlags{0, 1, 0, 1, 1};
     static constexpr std::array<std::uint16_t, kRows> kCodes{0, 0, 1, 2, 1};
     static constexpr std::array<std::uint32_t, 4> kBounds{0, 0, 2, 5};
-    for (std::size_t at = 0; const abi::ColumnUse& column : input_.columns) {
+    for (std::size_t at = 0; const abi::ColumnUse& column : inputs_[input].columns) {
       CellColumn& cells = columns[at++] = {kWide.data(), column.nullable ? kFirstIsSet.data() : nullptr};
       if (column.type == ColumnType::int32) cells.values = kNarrow.data();
       if (column.type == ColumnType::float64) cells.values = kReals.data();
       if (column.type == ColumnType::boolean) cells.values = kFlags.data();
       if (column.type == ColumnType::string) cells = {kCodes.data(), cells.nulls, 3, kBounds.data(), "ab\xc3\xa9z"};
     }
-    return chunks_-- > 0 ? kRows : 0;
+    return chunks_[input]-- > 0 ? kRows : 0;
   }
 
  private:
   static constexpr std::uint32_t kRows = 5;
 
-  const abi::Input& input_;
-  std::uint64_t chunks_;
+  const std::span<const abi::Input> inputs_;
+  std::vector<std::uint64_t> chunks_;
   bool is_open_ = false;
 };
 
@@ -71,7 +71,7 @@ inline Result<Answer> answer(Step step, std::uint64_t chunks = 2, const Allowanc
     const std::shared_ptr<const Round> round = *waiting;
     if (see != nullptr) see(*round);
     const abi::Stage& stage = round->program()->manifest().stages[0];
-    TestRows rows(stage.inputs[0], chunks);
+    TestRows rows(stage, chunks);
     Adder adder(stage, round->plan().ranks, allowance.budget);
     TH_TRY(round->program()->run_shaped(0, round->plan().args, rows, adder, allowance));
     step = TH_TRY(round->resume(adder.finish(), allowance));

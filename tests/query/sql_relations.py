@@ -2,8 +2,8 @@
 
 import random
 from dataclasses import dataclass
+from typing import Any
 
-from harness import Cluster
 from sql_questions import KINDS, NOTES, Questions, Twins
 
 SHOPS = {
@@ -23,20 +23,34 @@ TAGS = {
 }
 
 
-def add_small_tables(cluster: Cluster, twins: Twins, seed: int) -> None:
-    """They are named after the twins' table, with _shops and _tags."""
+def draw_shop(draw: random.Random, sid: int) -> dict[str, Any]:
+    return {
+        "sid": sid,
+        "tier": draw.choice(["low", "high", *NOTES[:4], None]),
+        "cap": draw.choice([None, 0, 100, draw.randrange(1000)]),
+        "rate": f"{draw.randrange(-100, 2000) / 1000:.3f}",
+        "weight": draw.choice([None, draw.randrange(1, 40) / 8]),
+    }
+
+
+def add_table(twins: Twins, suffix: str, columns: dict[str, tuple[str, str, bool]], rows: list[dict[str, Any]]) -> None:
+    """It is named after the twins' table, and its first column is its key."""
+    name, key = f"{twins.table}_{suffix}", next(iter(columns))
+    described = [{"name": each, "type": kind, "nullable": null} for each, (kind, _, null) in columns.items()]
+    twins.cluster.create_table(name, {"columns": described, "partition_by": key, "primary_key": [key]})
+    twins.cluster.insert(name, rows)
+    twins.copy(name, columns, rows)
+
+
+def add_accounts(twins: Twins, seed: int) -> None:
+    """Too many to send under a small `call_bytes`."""
     draw = random.Random(seed)
-    shops = [
-        {
-            "sid": sid,
-            "tier": draw.choice(["low", "high", *NOTES[:4], None]),
-            "cap": draw.choice([None, 0, 100, draw.randrange(1000)]),
-            "rate": f"{draw.randrange(-100, 2000) / 1000:.3f}",
-            "weight": draw.choice([None, draw.randrange(1, 40) / 8]),
-        }
-        for sid in range(-5, 1500)
-        if draw.random() < 0.8
-    ]
+    add_table(twins, "accounts", SHOPS, [draw_shop(draw, sid) for sid in range(12_000) if draw.random() < 0.8])
+
+
+def add_small_tables(twins: Twins, seed: int) -> None:
+    draw = random.Random(seed)
+    add_table(twins, "shops", SHOPS, [draw_shop(draw, sid) for sid in range(-5, 1500) if draw.random() < 0.8])
     tags = [
         {
             "tid": tid,
@@ -47,12 +61,7 @@ def add_small_tables(cluster: Cluster, twins: Twins, seed: int) -> None:
         }
         for tid in range(40)
     ]
-    for suffix, columns, rows in (("shops", SHOPS, shops), ("tags", TAGS, tags)):
-        name, key = f"{twins.table}_{suffix}", next(iter(columns))
-        described = [{"name": each, "type": kind, "nullable": null} for each, (kind, _, null) in columns.items()]
-        cluster.create_table(name, {"columns": described, "partition_by": key, "primary_key": [key]})
-        cluster.insert(name, rows)
-        twins.copy(name, columns, rows)
+    add_table(twins, "tags", TAGS, tags)
 
 
 @dataclass
@@ -138,6 +147,19 @@ class Relations(Questions):
                 return f"select {columns} from {source} order by {order} limit 12"
         if self.draw.random() < 0.25:
             return self.select(self.pick_some([*labels, *numbers, "id", "kind", self.exact()], 1, 4), source)
+        keys = self.pick_some([*labels, "kind", "flag"])
+        measures = self.some(lambda: self.joined_measure(labels, numbers), 3)
+        return self.select(keys + measures, source + (f" group by {', '.join(keys)}" if keys else ""))
+
+    def join_by_partition_key(self) -> str:
+        """With the table of add_accounts()."""
+        accounts, join = f"{self.table}_accounts", self.pick("join", "left join")
+        on = "sid = account" + self.pick("", "", f" and {self.shop_condition()}", " and amount > cap", " and flag")
+        on += self.pick("", "", "", " and cap = score", " and sid in (1, 2, 7)")
+        source = self.pick(f"{self.table} {join} {accounts} on {on}", f"{accounts} {join} {self.table} on {on}")
+        source += self.pick("", "", f" {self.pick('join', 'left join')} {self.table}_tags on sort = kind and tid < 9")
+        source += self.where(*self.pick_some(["cap > 1", "tier is null", "rate < score", "account % 2 = 0"], 0, 1))
+        labels, numbers = ["tier", "cap is null", "coalesce(tier, kind)"], ["cap", "rate", "coalesce(cap, 1)"]
         keys = self.pick_some([*labels, "kind", "flag"])
         measures = self.some(lambda: self.joined_measure(labels, numbers), 3)
         return self.select(keys + measures, source + (f" group by {', '.join(keys)}" if keys else ""))

@@ -8,7 +8,7 @@ import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 from sql_questions import Questions, Twins, ask
-from sql_relations import Relations, add_small_tables
+from sql_relations import Relations, add_accounts, add_small_tables
 
 # For a longer run, name other seeds, as in TALLYHOST_QUERY_SEEDS=100-199.
 FIRST, LAST = map(int, os.environ.get("TALLYHOST_QUERY_SEEDS", "1-2").split("-"))
@@ -29,10 +29,23 @@ def test_random_queries(cluster: Cluster, seed: int) -> None:
 @SEEDS
 def test_random_rows_joins_subqueries_and_windows(cluster: Cluster, seed: int) -> None:
     twins = Twins(cluster, f"r{seed}", seed, rows=2000)
-    add_small_tables(cluster, twins, seed)
+    add_small_tables(twins, seed)
     relations = Relations(random.Random(seed), twins.table)
     outcomes = Counter(twins.compare(relations.query()) for _ in range(400))
     assert outcomes["rows"] > 250
+
+
+@SEEDS
+def test_random_joins_by_a_partition_key_with_many_values(start_cluster: StartCluster, seed: int) -> None:
+    cluster = start_cluster(partitions=3, limits={"default_budget.call_bytes": "128KiB", **LIMITS})
+    twins = Twins(cluster, "t", seed, rows=8000)
+    add_small_tables(twins, seed)
+    add_accounts(twins, seed)
+    assert ask(cluster, "select sid, tier, cap, rate from t_accounts group by 1, 2, 3, 4").json()["code"] == "budget"
+    relations = Relations(random.Random(seed), twins.table)
+    outcomes = Counter(twins.compare(relations.join_by_partition_key()) for _ in range(100))
+    assert outcomes["rows"] > 50
+    twins.compare("select id, tier from t join t_accounts on sid = account order by rate desc, id limit 9")
 
 
 @SEEDS
@@ -41,7 +54,7 @@ def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) ->
     twins = Twins(cluster, "t", seed, rows=20_000)
     questions = Questions(random.Random(-seed), twins.table)
     queries = [questions.query() for _ in range(30)]
-    add_small_tables(cluster, twins, seed)
+    add_small_tables(twins, seed)
     relations = Relations(random.Random(-seed), twins.table)
     queries += [relations.query() for _ in range(10)]
     leader = cluster.status()["partitions"][0]["leader"]
@@ -90,10 +103,10 @@ def test_caps_hold_and_rankings_fit_them(start_cluster: StartCluster) -> None:
 def test_only_bounded_partials_move_unless_rows_are_asked_for(start_cluster: StartCluster) -> None:
     cluster = start_cluster(limits={"default_budget.call_bytes": "128KiB"})
     twins = Twins(cluster, "t", seed=1, rows=40_000)
-    add_small_tables(cluster, twins, seed=1)
+    add_small_tables(twins, seed=1)
     refusal = ask(cluster, "select * from t").json()
     assert (refusal["code"], "tallyhost export" in refusal["detail"]) == ("budget", True)
-    assert ask(cluster, "select count(*) from t a join t b using (id)").json()["code"] == "budget"
+    assert ask(cluster, "select count(*) from t a join t b using (id)").json()["detail"].count("a shuffle") == 1
     assert len(ask(cluster, "select * from t limit 10").ok()["rows"]) == 10
     for sql in (
         "select * from t order by ts desc, id limit 10",
@@ -104,7 +117,7 @@ def test_only_bounded_partials_move_unless_rows_are_asked_for(start_cluster: Sta
         "select id from t where shop not in (select sid from t_shops) order by id limit 10",
         "select tier, sum(id * rate), avg(ratio) from t join t_shops on sid = shop group by 1 order by 1",
         "select * from (select id, sum(amount) s from t group by id) v order by s desc, id limit 5",
-        "with v as (select id, sum(shop) s from t group by id) select id from v, t_shops where s > 2900 and sid = 1 order by 1",
+        "select id from (select id, sum(shop) s from t group by 1) v, t_shops where s > 2900 and sid = 1 order by 1",
         "select max(gap) from (select id - lag(id) over (partition by account order by ts, id) gap from t) v",
         "select ts::date, count(distinct account) from t where id % 2 = 0 group by 1 order by 2 desc, 1",
     ):

@@ -16,10 +16,15 @@ struct Source {
   std::vector<Term> columns;
   bool is_left = false;  // It is on the right of a LEFT JOIN, whose condition is `on`.
   std::vector<TermId> on;
-  // If its hosts compute windows, these are among its columns, and see the rows that pass `before_windows`.
+  // Its hosts may compute windows, or join another table to it by the partition key, which gives it further columns.
+  // That is done with the rows that pass `before`.
   bool has_windows = false;
-  std::vector<TermId> before_windows;
+  std::vector<Source> joined;  // One at most.
+  std::vector<TermId> before;
 
+  bool is_prepared() const { return has_windows || !joined.empty(); }
+  // Beyond its columns if the input is none of them.
+  std::size_t position_of(const Term& input) const { return input.low.low - columns[0].low.low; }
   bool is_stored() const { return table.schema != nullptr; }
   // One row without columns, as for a SELECT without FROM.
   bool is_unit() const { return columns.empty(); }

@@ -67,6 +67,8 @@ class Surroundings {
  public:
   virtual ~Surroundings() = default;
   virtual Result<Table> find_table(const TableName& name) const = 0;
+  // What one stage may send.
+  virtual std::uint64_t call_bytes() const = 0;
   // The tree's rows, for a plan that goes by them. Null if they are not known yet. The plan is then made as if there
   // were none, which describes the statement, and must be made again before it is run.
   virtual const Relation* rows_of(const Tree& tree) = 0;
@@ -93,12 +95,13 @@ class Context {
   // One that only planning uses.
   Result<TermId> add_column(Type type) { return add_input({Op::input, type, /*nullable=*/true}, {}); }
   // From now on it counts as a column of that owner.
-  void hand_over(TermId input, Owner owner);
+  void hand_over(const Term& input, Owner owner);
 
   // Empty, unless the term is an input or an aggregate.
   Input input_of(TermId id) const;
   // Of all that the term rests on.
   Owners owners_of(TermId id);
+  bool rests_within(TermId id, Owners owners) { return (owners_of(id) & ~owners).none(); }
   // A bound for the values of an integer, with its sign.
   int bits_of(TermId id);
 

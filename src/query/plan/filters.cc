@@ -125,8 +125,8 @@ Result<std::optional<TermId>> push_filters(Context& context, std::span<const Ter
     Filters filters = context.terms.constant_at(condition) ? Filters{{key.name, in}} : filters_for(context, condition);
     if (filters.empty() || pushed.size() + filters.size() > kMaxFilters) {
       rest.push_back(condition);
-    } else if (abi::Filter& first = filters[0];
-               !plan.keys && first.column == key.name && (first.compare == eq || first.compare == in)) {
+    } else if (abi::Filter& first = filters[0]; plan.filters.size() == 1 && !plan.keys && first.column == key.name &&
+                                                (first.compare == eq || first.compare == in)) {
       plan.keys = std::move(first.values);
       if (key.type == ColumnType::string && plan.keys->index() == 0) plan.keys = std::vector<std::string>();
     } else {

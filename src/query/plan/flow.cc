@@ -44,6 +44,12 @@ std::vector<TermId> named_columns(const Flow& flow) {
   return named;
 }
 
+// Appends it unless it is there.
+std::uint32_t place_in(std::vector<TermId>& columns, TermId id) {
+  if (!contains(columns, id)) columns.push_back(id);
+  return static_cast<std::uint32_t>(std::ranges::find(columns, id) - columns.begin());
+}
+
 Result<> attach_lookup(Context& context, Flow& flow, TermId id) {
   const Lookup& lookup = context.lookups.at(id);
   TH_TRY(attach(context, flow, std::vector(context.terms[id].args)));
@@ -145,32 +151,40 @@ std::optional<std::pair<TermId, TermId>> sides_of_equality(const Terms& terms, T
   return std::pair(term.args[0], term.args[1]);
 }
 
-Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::span<const TermId> on) {
-  TH_TRY(attach_to_sides(context, left, right, on));
-  std::vector<TermId> left_keys;
-  std::vector<TermId> right_keys;
+Result<PlannedJoin> plan_join(Context& context, JoinKind kind, const Flow& left, const Flow& right,
+                              std::span<const TermId> on) {
+  PlannedJoin planned{{kind}, named_columns(left), named_columns(right)};
+  JoinPlan& plan = planned.plan;
   std::vector<TermId> rest;
   for (const TermId condition : on) {
     auto sides = sides_of_equality(context.terms, condition);
     if (sides && !provides(context, left, sides->first)) std::swap(sides->first, sides->second);
-    if (sides && provides(context, left, sides->first) && provides(context, right, sides->second)) {
-      left_keys.push_back(sides->first);
-      right_keys.push_back(sides->second);
-    } else {
+    if (!sides || !provides(context, left, sides->first) || !provides(context, right, sides->second)) {
       rest.push_back(condition);
+      continue;
     }
+    plan.left_keys.push_back(place_in(planned.left, sides->first));
+    plan.right_keys.push_back(place_in(planned.right, sides->second));
   }
-  JoinPlan plan{kind, places_from(TH_TRY(append(context, left, left_keys)), left_keys.size())};
-  plan.right_keys = places_from(TH_TRY(append(context, right, right_keys)), right_keys.size());
-  Flow joined{.columns = std::move(left.columns)};
-  std::ranges::copy(right.columns, std::back_inserter(joined.columns));
-  TH_ENSURE(missing_inputs(context, joined, rest).empty(), "a join has the columns that its condition needs");
+  // A key that was computed for the join may not be null where a left join has found no row, as its column is.
+  for (const TermId id : planned.left) planned.columns.push_back(contains(left.columns, id) ? id : kNoTerm);
+  for (const TermId id : planned.right) planned.columns.push_back(contains(right.columns, id) ? id : kNoTerm);
+  TH_ENSURE(missing_inputs(context, {.columns = planned.columns}, rest).empty(),
+            "a join has the columns that its condition needs");
   if (const std::optional<TermId> condition = TH_TRY(all_of(context.terms, rest))) {
-    std::map<TermId, TermId> copied = as_inputs(context.terms, joined.columns, plan.terms);
+    std::map<TermId, TermId> copied = as_inputs(context.terms, planned.columns, plan.terms);
     plan.condition = context.terms.copy(*condition, plan.terms, copied);
   }
-  joined.tree = make_tree(std::move(plan), {std::move(left.tree), std::move(right.tree)});
-  return joined;
+  return planned;
+}
+
+Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::span<const TermId> on) {
+  TH_TRY(attach_to_sides(context, left, right, on));
+  PlannedJoin planned = TH_TRY(plan_join(context, kind, left, right, on));
+  left = TH_TRY(project(context, std::move(left), planned.left));
+  right = TH_TRY(project(context, std::move(right), planned.right));
+  return Flow{make_tree(std::move(planned.plan), {std::move(left.tree), std::move(right.tree)}),
+              std::move(planned.columns)};
 }
 
 Result<Constant> constant_at(const Values& column, Row row) {
@@ -209,10 +223,7 @@ std::map<TermId, TermId> as_inputs(const Terms& terms, std::span<const TermId> c
 }
 
 Windows plan_windows(const Context& context, std::span<const TermId> windows, std::vector<TermId>& columns) {
-  const auto column_of = [&](TermId id) {
-    if (!contains(columns, id)) columns.push_back(id);
-    return static_cast<std::uint32_t>(std::ranges::find(columns, id) - columns.begin());
-  };
+  const auto column_of = [&](TermId id) { return place_in(columns, id); };
   Windows planned;
   for (const TermId id : windows) {
     const WindowTerm& window = context.windows.at(id);

@@ -18,6 +18,17 @@ Result<> filter(Context& context, Flow& flow, std::span<const TermId> conditions
 // No AND joins the conditions of `on`.
 Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::span<const TermId> on);
 
+struct PlannedJoin {
+  JoinPlan plan;
+  // What its inputs must have: the columns of each flow, and then the keys.
+  std::vector<TermId> left;
+  std::vector<TermId> right;
+  std::vector<TermId> columns;  // Of its result.
+};
+// The flows have all that the conditions rest on.
+Result<PlannedJoin> plan_join(Context& context, JoinKind kind, const Flow& left, const Flow& right,
+                              std::span<const TermId> on);
+
 std::vector<std::uint32_t> places_from(std::uint32_t first, std::size_t count);
 
 // Puts another node on top, which keeps the columns.
@@ -33,6 +44,8 @@ std::optional<std::pair<TermId, TermId>> sides_of_equality(const Terms& terms, T
 // are more than `most`.
 Result<std::optional<TermId>> as_list(Context& context, TermId subject, Flow flow, TermId value, std::size_t most);
 inline constexpr std::size_t kMostListedValues = 50'000;
+// For a list that only saves work. A longer one costs more to send to every host, and spoils the reuse of their sums.
+inline constexpr std::size_t kMostPassedKeys = 1000;
 
 // The cell as a constant.
 Result<Constant> constant_at(const Values& column, Row row);

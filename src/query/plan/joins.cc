@@ -10,9 +10,6 @@ namespace {
 
 using Side = Joins::Side;
 
-// A longer list costs more to send to every host than it is likely to save, and spoils the reuse of their sums.
-constexpr std::size_t kMostPassedKeys = 1000;
-
 // Whether it is null if all its arguments are.
 bool keeps_null(Op op) {
   using enum Op;
@@ -26,7 +23,7 @@ enum class Turn : std::uint8_t { narrow_by_key, limited, narrow, derived, whole,
 
 Turn turn_of(const Side& side) {
   const std::vector<Block>& branches = side.source->branches;
-  const bool is_narrow = !side.scan.where.empty() || !side.source->before_windows.empty();
+  const bool is_narrow = !side.scan.where.empty() || !side.source->before.empty();
   if (side.source->is_left) return Turn::left;
   if (is_narrow && side.is_by_key) return Turn::narrow_by_key;
   if (!side.source->is_stored() && std::ranges::all_of(branches, &Block::is_limited)) return Turn::limited;
@@ -41,7 +38,8 @@ bool is_within(Owners some, Owners all) { return (some & ~all).none(); }
 Result<Joins> Joins::make(Context& context, Block& block) {
   Joins joins(context, block);
   for (Source& source : block.sources) {
-    Side& side = joins.sides_.emplace_back(Scan{.source = &source, .lists_rows = !block.is_grouped}, &source);
+    Side& side =
+        joins.sides_.emplace_back(Scan{.source = &source, .lists_rows = !block.is_grouped, .is_joined = true}, &source);
     joins.all_sides_.set(source.owner);
     if (!source.is_stored()) continue;
     side.count = TH_TRY(context.add_column(Type()));

@@ -4,6 +4,7 @@
 #include "query/plan/binder.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/plan/host_joins.h"
 #include "query/plan/joined_groups.h"
 #include "query/plan/joins.h"
 #include "query/sql/refusal.h"
@@ -39,7 +40,7 @@ std::optional<Scan> as_one_scan(Context& context, const Block& block) {
     if (aggregate.fold > Fold::max) return std::nullopt;
     scan.aggregates.push_back({aggregate, result});
   }
-  const auto is_own = [&](TermId id) { return (context.owners_of(id) & ~only(source.owner)).none(); };
+  const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
   if (!std::ranges::all_of(scan.row_terms(), is_own)) return std::nullopt;
   if (block.has_windows || block.distinct) return scan;
   scan.sorts = block.sorts;
@@ -48,7 +49,6 @@ std::optional<Scan> as_one_scan(Context& context, const Block& block) {
 }
 
 Result<Flow> plan_groups(Context& context, Block& block) {
-  move_conditions_of_keys(context, block);
   std::optional<Scan> scan = as_one_scan(context, block);
   Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block));
   TH_TRY(filter(context, flow, block.having));
@@ -122,10 +122,6 @@ Heading heading_of(Context& context, const Block::Output& output) {
   return {output.name, decimal, kWidestPrecision, type.scale};
 }
 
-std::size_t position_in(const Context& context, const Source& source, TermId column) {
-  return context.terms[column].low.low - source.columns[0].low.low;
-}
-
 // The branch takes the conditions if it can, and gives only the columns that are wanted of it.
 Result<Flow> plan_branch(Context& context, const Source& source, Block branch, std::span<const TermId> conditions,
                          std::span<const TermId> wanted) {
@@ -133,7 +129,7 @@ Result<Flow> plan_branch(Context& context, const Source& source, Block branch, s
   std::map<TermId, TermId> replaced;
   context.walk(conditions, [&](TermId id) {
     if (context.terms[id].op != Op::input) return true;
-    replaced[id] = branch.outputs[position_in(context, source, id)].term;
+    replaced[id] = branch.outputs[source.position_of(context.terms[id])].term;
     if (!branch.takes_conditions()) columns.push_back(id);
     return false;
   });
@@ -141,10 +137,12 @@ Result<Flow> plan_branch(Context& context, const Source& source, Block branch, s
     for (const TermId condition : std::exchange(conditions, {}))
       branch.add_condition(TH_TRY(context.rewrite(condition, replaced)));
   }
-  std::vector<Block::Output> outputs = branch.distinct ? branch.outputs : std::vector<Block::Output>();
+  // Ties go by the columns that travel, and each use of a name from WITH must see the same rows.
+  std::vector<Block::Output> outputs =
+      branch.distinct || !branch.takes_conditions() ? branch.outputs : std::vector<Block::Output>();
   std::vector<TermId> labels(outputs.size(), kNoTerm);
   for (const TermId column : columns) {
-    outputs.push_back(branch.outputs[position_in(context, source, column)]);
+    outputs.push_back(branch.outputs[source.position_of(context.terms[column])]);
     labels.push_back(column);
   }
   branch.outputs = std::move(outputs);
@@ -165,6 +163,8 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
 }
 
 Result<Flow> plan_block(Context& context, Block block) {
+  move_conditions_of_keys(context, block);
+  TH_TRY(move_join_to_hosts(context, block));
   Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
   const std::vector<TermId> outputs = block.output_terms();
   if (block.has_windows) {

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/plan/preparation.h"
 #include "query/plan/ranking.h"
 #include "query/plan/top_rows.h"
 #include "query/sql/refusal.h"
@@ -18,19 +19,21 @@ class ScanPlanner {
   ScanPlanner(Context& context, Scan scan)
       : context_(context), terms_(context.terms), scan_(std::move(scan)), source_(*scan_.source) {
     rows_.table = source_.table.name;
-    stage_.lists_rows = scan_.lists_rows;
+    stage_.purpose = scan_.lists_rows  ? StagePlan::Purpose::rows
+                     : scan_.is_joined ? StagePlan::Purpose::join
+                                       : StagePlan::Purpose::groups;
   }
 
   Result<Flow> run() && {
     const Schema& schema = *source_.table.schema;
     key_ = TH_TRY(column_of(context_, source_, schema.partition_by));
     std::optional<TermId> where =
-        TH_TRY(push_filters(context_, source_.has_windows ? source_.before_windows : scan_.where, schema, stage_.plan));
+        TH_TRY(push_filters(context_, source_.is_prepared() ? source_.before : scan_.where, schema, stage_.plan));
     for (Scan::Aggregated& aggregate : scan_.aggregates) aggregate.once = counts_keys(aggregate);
     std::optional<abi::Ordering> ordering =
         scan_.lists_rows ? TH_TRY(find_top_rows(context_, scan_, by_partition_)) : find_ordering(terms_, scan_);
-    if (source_.has_windows) {
-      add_windows(where);
+    if (source_.is_prepared()) {
+      copied_ = as_inputs(terms_, TH_TRY(plan_preparation(context_, scan_, where, stage_, by_partition_)), rows_.terms);
       where = TH_TRY(all_of(terms_, scan_.where));
     }
     if (where) rows_.where = of_rows(*where);
@@ -38,7 +41,7 @@ class ScanPlanner {
     // Partials that have a key for each row are not worth keeping.
     by_partition_.is_set = by_partition_ != RowPlan::ByPartition() || (scan_.lists_rows && !ordering);
     if (ordering) rank(*std::move(ordering));
-    if (!source_.has_windows) number_columns(rows_.terms);
+    if (!source_.is_prepared()) rows_.columns = number_columns(source_, rows_.terms);
     return finish();
   }
 
@@ -51,27 +54,6 @@ class ScanPlanner {
     const bool is_filtered = term.op == Op::choose && terms_[term.args[2]].op == Op::null;
     return context_.level >= kPartitionLevel && aggregate.fold == Fold::count && aggregate.distinct &&
            (is_filtered ? term.args[1] : aggregate.term) == key_;
-  }
-
-  // The terms of rows then take the columns and windows that they rest on as their inputs.
-  void add_windows(std::optional<TermId> where) {
-    std::vector<TermId> columns{key_};
-    std::vector<TermId> windows;
-    context_.walk(scan_.row_terms(), [&](TermId id) {
-      if (terms_[id].op == Op::input && id != key_) (context_.windows.contains(id) ? windows : columns).push_back(id);
-      return terms_[id].op != Op::input;
-    });
-    const std::size_t plain = columns.size();
-    const Windows planned = plan_windows(context_, windows, columns);
-    ComputePlan& before = by_partition_.before_windows;
-    std::map<TermId, TermId> copied;
-    for (const TermId column : columns) before.outputs.push_back(terms_.copy(column, before.terms, copied));
-    if (where) before.where = terms_.copy(*where, before.terms, copied);
-    number_columns(before.terms);
-    by_partition_.windows = planned.plans;
-    std::ranges::fill(std::span(columns).subspan(plain), kNoTerm);
-    std::ranges::copy(planned.results, std::back_inserter(columns));
-    copied_ = as_inputs(terms_, columns, rows_.terms);
   }
 
   // The aggregate that ranks is the first measure.
@@ -135,15 +117,6 @@ class ScanPlanner {
     plan.orderings.push_back(std::move(ordering));
   }
 
-  void number_columns(std::vector<Term>& terms) {
-    for (Term& term : terms) {
-      if (term.op != Op::input) continue;
-      const Column& column = source_.table.schema->columns[term.low.low - source_.columns[0].low.low];
-      term.low.low = std::ssize(rows_.columns);
-      rows_.columns.push_back({column.name, column.type, column.scale, column.nullable});
-    }
-  }
-
   Flow finish() {
     std::vector<TermId> columns = scan_.keys;
     for (const std::uint32_t key : by_partition_.descending) columns[key] = kNoTerm;
@@ -166,21 +139,25 @@ class ScanPlanner {
   std::map<TermId, TermId> copied_;  // To `rows_`.
 };
 
-bool uses_windows(const Context& context, const Scan& scan) {
-  bool found = false;
-  context.walk(scan.row_terms(), [&](TermId id) { return !(found |= context.windows.contains(id)); });
-  return found;
-}
-
 }  // namespace
 
 Result<Flow> plan_scan(Context& context, Scan scan) {
-  if (!scan.source->has_windows || uses_windows(context, scan)) return ScanPlanner(context, std::move(scan)).run();
+  if (!scan.source->has_windows || !windows_in(context, scan).empty())
+    return ScanPlanner(context, std::move(scan)).run();
   Source plain = *scan.source;
   plain.has_windows = false;
-  scan.where.insert(scan.where.begin(), plain.before_windows.begin(), plain.before_windows.end());
+  scan.where.insert(scan.where.begin(), plain.before.begin(), plain.before.end());
   scan.source = &plain;
   return ScanPlanner(context, std::move(scan)).run();
+}
+
+std::vector<TermId> windows_in(const Context& context, const Scan& scan) {
+  std::vector<TermId> windows;
+  context.walk(scan.row_terms(), [&](TermId id) {
+    if (context.windows.contains(id)) windows.push_back(id);
+    return context.terms[id].op != Op::input;
+  });
+  return windows;
 }
 
 Result<TermId> column_of(Context& context, const Source& source, ColumnId column) {

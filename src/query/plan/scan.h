@@ -23,6 +23,7 @@ struct Scan {
   std::vector<Aggregated> aggregates;
   // Its groups stand for rows: its keys are columns, and `sorts` rests on them.
   bool lists_rows = false;
+  bool is_joined = false;  // On the coordinator.
 
   // Hosts may leave out the groups that fail these, or that are not among the first `limit`.
   std::vector<TermId> having;
@@ -41,6 +42,9 @@ struct Scan {
 
 // A stage whose columns have the keys and the aggregates' results.
 Result<Flow> plan_scan(Context& context, Scan scan);
+
+// Those that its hosts must compute.
+std::vector<TermId> windows_in(const Context& context, const Scan& scan);
 
 // Of a source that is stored.
 Result<TermId> column_of(Context& context, const Source& source, ColumnId column);

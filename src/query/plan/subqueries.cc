@@ -4,6 +4,7 @@
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/plan/planner.h"
+#include "query/run/join.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -73,9 +74,8 @@ class Subquery {
  private:
   static constexpr std::string_view kOuterColumn = "a column of the outer query in that part of a subquery";
 
-  bool is_within(TermId id, Owners owners) const { return (context_.owners_of(id) & ~owners).none(); }
-  bool is_inner(TermId id) const { return is_within(id, inner_); }
-  bool is_outer(TermId id) const { return is_within(id, ~inner_); }
+  bool is_inner(TermId id) const { return context_.rests_within(id, inner_); }
+  bool is_outer(TermId id) const { return context_.rests_within(id, ~inner_); }
   Result<TermId> truth(bool value) { return terms_.constant({{Kind::boolean}, value ? 1 : 0}); }
 
   // The largest parts of the terms that rest on these owners alone. A quotient stays exact if it is computed last.
@@ -84,7 +84,7 @@ class Subquery {
     context_.walk(used, [&](TermId id) {
       const Term& term = terms_[id];
       const bool is_whole = term.op == Op::input || term.op == Op::aggregate || contains(block_.keys, id);
-      if (!is_within(id, owners) ||
+      if (!context_.rests_within(id, owners) ||
           (!is_whole && (term.type.kind == Kind::quotient || term.type.kind == Kind::interval)))
         return true;
       if (context_.owners_of(id).any()) parts.push_back(id);

@@ -58,7 +58,7 @@ Result<std::optional<abi::Ordering>> find_top_rows(Context& context, Scan& scan,
   const auto place = static_cast<std::uint32_t>(scan.aggregates.size());
   scan.aggregates.push_back({{Fold::max, score}, kNoTerm});
   abi::Ordering ordering{.keep = std::max(static_cast<std::uint32_t>(scan.limit), 1U), .first = place, .second = place};
-  if (score == time && !terms[time].nullable && flipped.empty() && !scan.source->has_windows) {
+  if (score == time && !terms[time].nullable && flipped.empty() && !scan.source->is_prepared()) {
     ordering.cell_column = schema.find(schema.order_by)->name;
     return ordering;
   }

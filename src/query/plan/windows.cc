@@ -163,7 +163,7 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
   if (context.level < kPartitionLevel || block.is_grouped || block.sources.size() != 1 || !source.is_stored() ||
       source.has_windows)
     return;
-  const auto is_own = [&](TermId id) { return (context.owners_of(id) & ~only(source.owner)).none(); };
+  const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
   const auto is_partition_key = [&](TermId id) {
     const Column* const column = context.input_of(id).stored;
     return column != nullptr && column->id == source.table.schema->partition_by;
@@ -177,9 +177,9 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
     moved.push_back(id);
   }
   if (!std::ranges::all_of(block.where, is_own)) return;
-  for (const TermId id : moved) context.hand_over(id, source.owner);
+  for (const TermId id : moved) context.hand_over(context.terms[id], source.owner);
   source.has_windows = true;
-  source.before_windows = std::exchange(block.where, {});
+  source.before = std::exchange(block.where, {});
   block.has_windows = false;
 }
 

@@ -14,8 +14,7 @@ struct Groups {
 
 Result<Groups> find_groups(const Relation& input, std::span<const std::uint32_t> keys, Work& work,
                            std::uint64_t most = UINT64_MAX) {
-  const std::vector<const Values*> columns = columns_at(input, keys);
-  KeyIndex index = TH_TRY(KeyIndex::make(columns, input.rows, work));
+  KeyIndex index = TH_TRY(KeyIndex::make(columns_at(input, keys), input.rows, work));
   Groups groups{std::vector<Row>(input.rows)};
   for (Row row = 0; row < input.rows && groups.first_rows.size() < most; ++row) {
     TH_TRY(work.spend(keys.size() + 1));

@@ -1,7 +1,6 @@
 #include "query/run/join.h"
 
 #include "query/run/compute.h"
-#include "query/run/key_index.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -17,23 +16,23 @@ struct Pairs {
   }
 };
 
-// A hash join. Pairs with equal keys wait in a batch for the condition.
-class Join {
+}  // namespace
+
+// Pairs with equal keys wait in a batch for the condition.
+class JoinTable::Probe {
  public:
-  Join(const JoinPlan& plan, const Relation& left, const Relation& right, Work& work)
-      : plan_(plan), left_(left), right_(right), work_(work) {}
+  Probe(const JoinTable& table, const Relation& left, Work& work)
+      : table_(table), plan_(*table.plan_), left_(left), right_(table.right_), work_(work) {}
 
   Result<Relation> run() {
     const std::vector<const Values*> left_keys = columns_at(left_, plan_.left_keys);
-    const std::vector<const Values*> right_keys = columns_at(right_, plan_.right_keys);
     for (const Values* const column : left_keys) TH_TRY(check_values(*column));
-    KeyIndex index = TH_TRY(KeyIndex::make(right_keys, right_.rows, work_));
-    const std::vector<Row> next = TH_TRY(link_equal_rows(index));
+    TH_TRY(work_.hold(2 * sizeof(Row) * left_.rows));
     for (Row row = 0; row < left_.rows; ++row) {
       TH_TRY(work_.spend(left_keys.size() + 1));
       const Key key{left_keys, row};
-      for (Row match = key.has_null() ? kNoRow : index.find(key); match != kNoRow && wants_more(row);
-           match = next[match])
+      for (Row match = key.has_null() ? kNoRow : table_.index_.find(key); match != kNoRow && wants_more(row);
+           match = table_.next_[match])
         TH_TRY(offer(row, match));
     }
     TH_TRY(test_waiting());
@@ -44,20 +43,6 @@ class Join {
   }
 
  private:
-  // For each row of the right, the next with its key.
-  Result<std::vector<Row>> link_equal_rows(KeyIndex& index) {
-    TH_TRY(work_.hold(2 * sizeof(Row) * (std::uint64_t{right_.rows} + left_.rows)));
-    std::vector<Row> next(right_.rows, kNoRow);
-    std::vector<Row> last(right_.rows);
-    for (Row row = 0; row < right_.rows; ++row) {
-      TH_TRY(work_.spend(plan_.right_keys.size() + 1));
-      const Row first = index.add(row);
-      if (first != row) next[last[first]] = row;
-      last[first] = row;
-    }
-    return next;
-  }
-
   bool wants_more(Row row) const { return plan_.kind != JoinKind::first || unmatched_ <= row; }
 
   Result<> offer(Row row, Row match) {
@@ -98,6 +83,7 @@ class Join {
     for (; plan_.kind != JoinKind::inner && unmatched_ < row; ++unmatched_) matches_.add(unmatched_, kNoRow);
   }
 
+  const JoinTable& table_;
   const JoinPlan& plan_;
   const Relation& left_;
   const Relation& right_;
@@ -107,10 +93,30 @@ class Join {
   Row unmatched_ = 0;  // The first row of the left after those in `matches_`.
 };
 
-}  // namespace
+Result<JoinTable> JoinTable::make(const JoinPlan& plan, Relation right, Work& work) {
+  KeyIndex index = TH_TRY(KeyIndex::make(columns_at(right, plan.right_keys), right.rows, work));
+  TH_TRY(work.hold(2 * sizeof(Row) * right.rows));
+  JoinTable table(plan, std::move(right), std::move(index));
+  std::vector<Row> last(table.right_.rows);
+  for (Row row = 0; row < table.right_.rows; ++row) {
+    TH_TRY(work.spend(plan.right_keys.size() + 1));
+    const Row first = table.index_.add(row);
+    if (first != row) table.next_[last[first]] = row;
+    last[first] = row;
+  }
+  return table;
+}
 
-Result<Relation> join(const JoinPlan& plan, const Relation& left, const Relation& right, Work& work) {
-  return Join(plan, left, right, work).run();
+Result<Relation> JoinTable::join(const Relation& left, Work& work) const { return Probe(*this, left, work).run(); }
+
+bool is_sound(const JoinPlan& plan, std::span<const Type> left, std::span<const Type> right) {
+  const auto are_alike = [&](std::uint32_t one, std::uint32_t other) {
+    return one < left.size() && other < right.size() && left[one] == right[other];
+  };
+  std::vector<Type> both(left.begin(), left.end());
+  both.insert(both.end(), right.begin(), right.end());
+  return std::ranges::equal(plan.left_keys, plan.right_keys, are_alike) && are_sound(plan.terms, both) &&
+         (!plan.condition || *plan.condition < plan.terms.size());
 }
 
 std::unexpected<Error> several_rows() { return bad_sql("a subquery that stands for one value has several rows"); }

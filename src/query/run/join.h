@@ -1,28 +1,32 @@
 #pragma once
 
+#include "query/run/key_index.h"
 #include "query/run/plans.h"
-#include "query/run/relation.h"
 
 namespace th::query {
 
-enum class JoinKind : std::uint8_t {
-  inner,
-  left,
-  first,  // A left join with only the first match of each row.
-  sole,   // A left join in which a second match is an error.
+// The right side of a hash join. One thread.
+class JoinTable {
+ public:
+  // The plan outlives it.
+  static Result<JoinTable> make(const JoinPlan& plan, Relation right, Work& work);
+
+  Result<Relation> join(const Relation& left, Work& work) const;
+
+ private:
+  class Probe;
+
+  JoinTable(const JoinPlan& plan, Relation right, KeyIndex index)
+      : plan_(&plan), right_(std::move(right)), index_(std::move(index)), next_(right_.rows, kNoRow) {}
+
+  const JoinPlan* plan_;
+  Relation right_;
+  KeyIndex index_;
+  std::vector<Row> next_;  // For each row, the next with its key.
 };
 
-// Gives the columns of the left and then of the right, in the order of the left's rows and then of the right's.
-struct JoinPlan {
-  JoinKind kind = JoinKind::inner;
-  // Rows match if these are equal and not null, and the condition is true.
-  std::vector<std::uint32_t> left_keys;
-  std::vector<std::uint32_t> right_keys;
-  std::vector<Term> terms;  // Their inputs are the columns of both.
-  std::optional<TermId> condition;
-};
-
-Result<Relation> join(const JoinPlan& plan, const Relation& left, const Relation& right, Work& work);
+// Whether it suits columns of these types, as it may come from a peer.
+bool is_sound(const JoinPlan& plan, std::span<const Type> left, std::span<const Type> right);
 
 std::unexpected<Error> several_rows();
 

@@ -40,12 +40,14 @@ struct Key {
 // Finds the first row with a key. Its order is never seen. One thread.
 class KeyIndex {
  public:
-  // The columns outlive it. It is an error if one of their cells has overflown.
-  static Result<KeyIndex> make(std::span<const Values* const> columns, Row rows, Work& work) {
+  // What the columns point to outlives it. It is an error if one of their cells has overflown.
+  static Result<KeyIndex> make(std::vector<const Values*> columns, Row rows, Work& work) {
     for (const Values* const column : columns) TH_TRY(check_values(*column));
     TH_TRY(work.hold(std::uint64_t{rows} * 4 * sizeof(Row)));
-    return KeyIndex(columns, rows);
+    return KeyIndex(std::move(columns), rows);
   }
+
+  KeyIndex(KeyIndex&&) = default;
 
   // Gives the first row that was added with the same key.
   Row add(Row row) { return *rows_.insert(row).first; }
@@ -67,10 +69,12 @@ class KeyIndex {
     std::span<const Values* const> columns;
   };
 
-  KeyIndex(std::span<const Values* const> columns, Row rows) : rows_(0, ByKey{columns}, ByKey{columns}) {
+  KeyIndex(std::vector<const Values*> columns, Row rows)
+      : columns_(std::move(columns)), rows_(0, ByKey{columns_}, ByKey{columns_}) {
     rows_.reserve(rows);
   }
 
+  std::vector<const Values*> columns_;  // A move leaves its items where they are.
   absl::flat_hash_set<Row, ByKey, ByKey> rows_;
 };
 

@@ -71,6 +71,25 @@ struct ComputePlan {
   bool operator==(const ComputePlan&) const = default;
 };
 
+enum class JoinKind : std::uint8_t {
+  inner,
+  left,
+  first,  // A left join with only the first match of each row.
+  sole,   // A left join in which a second match is an error.
+};
+
+// Gives the columns of the left and then of the right, in the order of the left's rows and then of the right's.
+struct JoinPlan {
+  JoinKind kind = JoinKind::inner;
+  // Rows match if these are equal and not null, and the condition is true.
+  std::vector<std::uint32_t> left_keys;
+  std::vector<std::uint32_t> right_keys;
+  std::vector<Term> terms;  // Their inputs are the columns of both.
+  std::optional<TermId> condition;
+
+  bool operator==(const JoinPlan&) const = default;
+};
+
 // What hosts do with each row: a `row` function as data. It is the job's arguments, so it is stored with the recipes of
 // slices. It has no filter that a scan applies, so queries that differ only in those share their slices.
 struct RowPlan {
@@ -89,17 +108,28 @@ struct RowPlan {
     std::vector<Measure> measures;
   };
 
+  // A second table, whose rows of each partition are joined to the first's.
+  struct Joined {
+    std::string table;
+    std::uint32_t first_column = 0;  // From there on, `columns` are its own.
+    ComputePlan before;
+    JoinPlan join;
+
+    bool operator==(const Joined&) const = default;
+  };
   // What a host can do only with whole partitions. Such a plan is a `key` function, whose partials are never reused.
   struct ByPartition {
     bool is_set = false;
     std::vector<std::uint32_t> counted_once;  // Measures that count the distinct values of the partition key.
     std::uint32_t best_rows = 0;              // If set, only so many rows matter: the highest in the first measure.
     std::vector<std::uint32_t> descending;    // Keys that are texts and sort the other way. They cannot be read back.
-    // Unless there are no `windows`, the rows of each partition key go through these first, and what comes out are the
-    // inputs of the terms. The partition key is the first column.
-    ComputePlan before_windows;
+    // With either `windows` or `joined`, the rows go through `before` and then that, and what comes out are the inputs
+    // of the terms. For windows they come key by key, and the partition key is the first column.
+    ComputePlan before;
     std::vector<WindowPlan> windows;
+    std::optional<Joined> joined;
 
+    bool prepares_rows() const { return !windows.empty() || joined; }
     bool operator==(const ByPartition&) const = default;
   };
 

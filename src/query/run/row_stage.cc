@@ -10,7 +10,7 @@
 #include "query/run/evaluator.h"
 #include "query/run/first_pairs.h"
 #include "query/run/keys.h"
-#include "query/run/windowed_rows.h"
+#include "query/run/prepared_rows.h"
 #include "tallyhost/abi/real_sum.h"
 
 namespace th::query {
@@ -46,7 +46,7 @@ abi::KeyKind key_kind_of(const RowPlan& plan, const RowPlan::Tally& tally) {
 std::vector<abi::ColumnType> cell_types(const RowPlan& plan) {
   using enum abi::ColumnType;
   std::vector<abi::ColumnType> types;
-  if (plan.by_partition->windows.empty()) {
+  if (!plan.by_partition->prepares_rows()) {
     std::ranges::transform(plan.columns, std::back_inserter(types), &abi::ColumnUse::type);
     return types;
   }
@@ -356,10 +356,15 @@ bool is_sound(const RowPlan& plan) {
 Result<abi::Stage> describe(const RowPlan& plan) {
   if (!is_sound(plan)) return fail(Code::failed, "bad_plan", "the plan of a query is malformed");
   const bool by_key = !plan.by_partition->windows.empty();
-  abi::Stage stage{.name = "query",
-                   .inputs = {{.table = plan.table, .columns = plan.columns, .grouped = by_key, .keys_ascend = by_key}},
-                   .shape = plan.by_partition->is_set ? abi::Shape::key : abi::Shape::row,
-                   .functions = {0}};
+  abi::Stage stage{
+      .name = "query", .shape = plan.by_partition->is_set ? abi::Shape::key : abi::Shape::row, .functions = {0}};
+  const auto add_input = [&](const std::string& table) {
+    const std::span<const abi::ColumnUse> columns = columns_of_input(plan, stage.inputs.size());
+    stage.inputs.push_back(
+        {.table = table, .columns = {columns.begin(), columns.end()}, .grouped = by_key, .keys_ascend = by_key});
+  };
+  add_input(plan.table);
+  if (const std::optional<RowPlan::Joined>& joined = plan.by_partition->joined) add_input(joined->table);
   for (const RowPlan::Tally& tally : plan.tallies) {
     abi::TallyLayout layout{stage.tallies.empty() ? "groups" : "distinct", key_kind_of(plan, tally), tally.ranking,
                             tally.keys.empty()};
@@ -375,8 +380,8 @@ Result<abi::Stage> describe(const RowPlan& plan) {
 }
 
 Result<> run_rows(const RowPlan& plan, ColumnSource& source, EmitSink& sink, const Allowance& allowance) {
-  if (plan.by_partition->windows.empty()) return RowRun(plan, sink, allowance).run(source);
-  return RowRun(plan, sink, allowance).run(*windowed_rows(plan, source, allowance));
+  if (!plan.by_partition->prepares_rows()) return RowRun(plan, sink, allowance).run(source);
+  return RowRun(plan, sink, allowance).run(*prepared_rows(plan, source, allowance));
 }
 
 }  // namespace th::query

@@ -17,10 +17,13 @@ struct StagePlan {
     bool operator==(const Aggregate&) const = default;
   };
 
+  // What its groups are: those of GROUP BY, rows that are equal, or what a join needs.
+  enum class Purpose : std::uint8_t { groups, rows, join };
+
   RowPlan rows;
   abi::Plan plan;  // What a handler would return. Its arguments are `rows`.
   std::vector<Aggregate> aggregates;
-  bool lists_rows = false;  // Each group stands for rows that are equal.
+  Purpose purpose = Purpose::groups;
 };
 
 // The partial has the tallies of describe(stage.rows), or is empty if no row was read.

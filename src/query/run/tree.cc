@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/ensure.h"
 #include "query/run/compute.h"
+#include "query/run/join.h"
 #include "query/run/sort.h"
 #include "query/run/window.h"
 
@@ -20,7 +21,9 @@ struct Operator {
   Result<Relation> operator()(const ComputePlan& plan) const { return compute(plan, inputs[0], work); }
   Result<Relation> operator()(const GroupPlan& plan) const { return group(plan, inputs[0], work); }
   Result<Relation> operator()(const DistinctPlan& plan) const { return distinct(plan, inputs[0], work); }
-  Result<Relation> operator()(const JoinPlan& plan) const { return join(plan, inputs[0], inputs[1], work); }
+  Result<Relation> operator()(const JoinPlan& plan) const {
+    return TH_TRY(JoinTable::make(plan, inputs[1], work)).join(inputs[0], work);
+  }
   Result<Relation> operator()(const WindowPlan& plan) const { return add_windows(plan, inputs[0], work); }
 
   Result<Relation> operator()(const SortPlan& plan) const {

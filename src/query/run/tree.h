@@ -3,7 +3,6 @@
 #include <variant>
 
 #include "query/run/group.h"
-#include "query/run/join.h"
 #include "query/run/stage.h"
 
 namespace th::query {
