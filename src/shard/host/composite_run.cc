@@ -205,20 +205,33 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     return setup;
   }
 
+  // A small tally may have stored sums.
+  void sum_or_scan(std::size_t window) {
+    sums::SumRunner& sums = owner_.runner_.sums();
+    OrderRun::Setup setup = order_of(window);
+    Fn<void(Outcome)> done = std::bind_front(&Run::on_outcome, shared_from_this(), window);
+    if (!sums.draws(setup)) return scan(window, std::move(done));
+    done = owner_.comparison_.watch(setup, std::move(done));
+    auto scans = [self = shared_from_this(), window](const OrderRun::Setup& /*setup*/, Fn<void(Outcome)> then) {
+      self->scan(window, std::move(then));
+    };
+    sums.run(std::move(setup), std::move(done), std::move(scans));
+  }
+
   // After a cap or a trap, the outcome of a plain run stands.
-  void scan(std::size_t window) {
+  void scan(std::size_t window, Fn<void(Outcome)> done) {
     OrderRun::Setup setup = order_of(window);
     if (making_ && owner_.making_.size() <= kMostPatientScans) {
       setup.deadline = std::max(setup.deadline, loop_.now() + kPatienceOfAScan);
       setup.withdrawn = nullptr;
     }
-    following_->scan(window, owner_.scheduler_, std::move(setup), [self = shared_from_this(), window](Outcome outcome) {
-      if (outcome.disclosure || outcome.disclosure.error().code == Code::internal)
-        return self->on_outcome(window, std::move(outcome));
+    auto on_scanned = [self = shared_from_this(), window, done = std::move(done)](Outcome outcome) mutable {
+      if (outcome.disclosure || outcome.disclosure.error().code == Code::internal) return done(std::move(outcome));
       OrderRun::Setup again = self->order_of(window);
       again.plain = true;
-      self->run(std::move(again), std::bind_front(&Run::on_outcome, self, window));
-    });
+      self->run(std::move(again), std::move(done));
+    };
+    following_->scan(window, owner_.scheduler_, std::move(setup), std::move(on_scanned));
   }
 
   void drop_windows() {
@@ -237,7 +250,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     running_ += outcomes_.size() - first;
     for (std::size_t window = first; window < outcomes_.size(); ++window) {
       if (following_ && !following_->is_for_slices(window)) {
-        scan(window);
+        sum_or_scan(window);
       } else {
         run(order_of(window), std::bind_front(&Run::on_outcome, shared_from_this(), window));
       }

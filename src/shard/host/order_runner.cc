@@ -18,7 +18,7 @@ OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, slices::Slicer::Version
     : env_(env),
       scheduler_(scheduler),
       slicer_(env, scheduler, std::move(versions), std::bind_front(&OrderRunner::run_on_partitions, this)),
-      sums_(env, scheduler, std::bind_front(&OrderRunner::run_on_partitions, this)) {}
+      sums_(env, scheduler) {}
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
@@ -27,7 +27,7 @@ void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (setup.plain) return run_on_partitions(std::move(setup), std::move(done));
   if (!sums_.draws(setup)) return slicer_.run(std::move(setup), std::move(done));
   const bool is_rehearsal = setup.job.flow == slices::kUpkeepFlow;
-  sums_.run(std::move(setup), std::move(done), is_rehearsal);
+  sums_.run(std::move(setup), std::move(done), std::bind_front(&OrderRunner::run_on_partitions, this), is_rehearsal);
 }
 
 Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {

@@ -21,14 +21,13 @@ std::uint64_t name_of(const rows::Segment* block) { return block->block->summary
 
 Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
                std::uint32_t block_rows, bool with_small) {
-  const std::uint32_t least_rows = block_rows / kSummedFromOneIn;
   const auto is_small = [&](const rows::Segment* block) { return block->rows < block_rows / kFiledFromOneIn; };
-  const Stretches grouped(layout, least_rows, block_rows);
+  const Stretches grouped(layout, block_rows / kSummedFromOneIn, block_rows);
   for (const rows::Segment* block : grouped.apart | std::views::reverse) {
     if (with_small || !is_small(block)) add_block(*block->block, is_small(block));
   }
   for (const auto& block : removed) {
-    if (with_small && block->summary().rows >= least_rows) add_block(*block, /*in_memory=*/true);
+    if (with_small && is_summed(*block, block_rows)) add_block(*block, /*in_memory=*/true);
   }
   std::vector<std::uint64_t> stretches;
   for (const Stretches::Blocks& blocks : grouped.stretches | std::views::reverse) {
@@ -40,6 +39,10 @@ Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const
   if (stretches.size() > 1) add_above(Level::crown, {stretches.rbegin(), stretches.rend()});
 }
 
+bool Agenda::is_summed(const rows::Block& block, std::uint32_t block_rows) {
+  return block.summary().rows >= block_rows / kSummedFromOneIn;
+}
+
 void Agenda::add_block(const rows::Block& block, bool in_memory) {
   entries_.push_back({.name = block.summary().sum, .block = &block, .in_memory = in_memory});
 }
@@ -49,11 +52,13 @@ std::uint64_t Agenda::add_above(Level level, std::vector<std::uint64_t> members)
   return entries_.emplace_back(level, name, std::move(members)).name;
 }
 
-std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes) {
+std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes,
+                                    std::size_t most) {
   const Node* const node = index.find(entry.level, entry.name);
   const std::span<const Series> made = node != nullptr ? node->series : std::span<const Series>();
   std::vector<Recipe> lacked;
   for (auto series = made.begin(); const Recipe& recipe : recipes) {
+    if (lacked.size() == most) break;
     // A top's record would cost more than the rows.
     if (entry.in_memory && recipe.layout != nullptr && entry.block->summary().rows < recipe.layout->cells()) continue;
     while (series != made.end() && series->family < recipe.id) ++series;

@@ -22,9 +22,12 @@ class Agenda {
   Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
          std::uint32_t block_rows, bool with_small);
 
+  static bool is_summed(const rows::Block& block, std::uint32_t block_rows);
+
   std::span<const Entry> entries() const { return entries_; }
-  // The recipes whose series the entry lacks. They ascend by id, as `recipes` do.
-  static std::vector<Recipe> lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes);
+  // Up to `most` of the recipes whose series the entry lacks. They ascend by id, as `recipes` do.
+  static std::vector<Recipe> lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes,
+                                     std::size_t most);
   // The index without other blocks and other families, unless it has none. Other stretches and crowns still serve
   // until they are replaced, and go only `finally`.
   std::optional<Index> prune(const Index& index, std::span<const Recipe> recipes, bool finally) const;

@@ -194,10 +194,9 @@ Result<Legend> Cells::read_legend(std::string_view bytes) {
   return legend;
 }
 
-void Cells::write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHeader& header, const SumCells& sums,
-                        const PeakCells& peaks) {
+void Cells::write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHeader& header, std::size_t columns,
+                        const SumCells& sums, const PeakCells& peaks) {
   const TallyRows keys = present_keys(tally, sums);
-  const std::size_t columns = tally.layout->columns.size();
   if (tally.layout->scalar) {
     out.tally(header, columns, 1, [](std::size_t /*row*/) { return std::int64_t{0}; }, {});
   } else {
@@ -219,7 +218,8 @@ void Cells::write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHe
   }
 }
 
-Result<Bytes> Cells::partial(const SumCells& sums, const PeakCells& peaks, std::span<const abi::Rank> ranks) const {
+Result<Bytes> Cells::partial(const SumCells& sums, const PeakCells& peaks, std::span<const abi::Rank> ranks,
+                             bool counted) const {
   if (!std::ranges::all_of(sums, [](UInt128 sum) { return in_range(static_cast<Int128>(sum)); })) return out_of_range();
   Bytes bytes;
   bytes.reserve(kUsualPartialBytes);
@@ -235,7 +235,8 @@ Result<Bytes> Cells::partial(const SumCells& sums, const PeakCells& peaks, std::
     const auto is_count = [&](std::uint32_t cell) { return sum_at(sums, cell) >= 0; };
     TH_ENSURE(layout.scalar || std::ranges::all_of(tally->measures.back().by_flat_cell, is_count),
               "no more entries of a key were subtracted than added");
-    write_tally(out, *tally++, header, sums, peaks);
+    write_tally(out, *tally, header, counted ? tally->measures.size() : layout.columns.size(), sums, peaks);
+    ++tally;
   }
   return bytes;
 }

@@ -51,7 +51,8 @@ class Cells {
   Result<Legend> read_legend(std::string_view bytes);
 
   // As an Adder would finish it, with no keys in the tops.
-  Result<Bytes> partial(const SumCells& sums, const PeakCells& peaks, std::span<const abi::Rank> ranks) const;
+  Result<Bytes> partial(const SumCells& sums, const PeakCells& peaks, std::span<const abi::Rank> ranks,
+                        bool counted = false) const;
 
  private:
   using KeyAndIndex = std::pair<std::uint32_t, std::int32_t>;
@@ -77,8 +78,8 @@ class Cells {
   void number_new_cells(Tally& tally);
   Result<> read_key(Tally& tally, abi::Reader& in, Legend& legend);
   static TallyRows present_keys(const Tally& tally, const SumCells& sums);
-  static void write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHeader& header, const SumCells& sums,
-                          const PeakCells& peaks);
+  static void write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHeader& header, std::size_t columns,
+                          const SumCells& sums, const PeakCells& peaks);
 
   const abi::Stage& stage_;
   std::vector<Tally> tallies_;

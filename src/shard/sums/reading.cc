@@ -192,7 +192,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
                                .read_rows = read_rows});
     outcome.cached_rows += matched - std::min(matched, read_rows);
   }
-  Bytes bytes = TH_TRY(cells_.partial(sums_, peaks, job.ranks));
+  Bytes bytes = TH_TRY(cells_.partial(sums_, peaks, job.ranks, setup_.counted));
   if (tops_) {
     outcome.disclosure = TH_TRY(tops_->finish(std::move(bytes)));
     return outcome;

@@ -25,6 +25,8 @@ class Shelf {
   Result<std::vector<Name>> stored_tables() const;
   // Of the files of those that are open.
   std::uint64_t size_bytes() const;
+  // Has the next step of each table look for damaged files.
+  void note_damage() { ++counters_.damage; }
   // When sums were last made in a partition that the node leads.
   Instant made_at() const { return counters_.made_at; }
 

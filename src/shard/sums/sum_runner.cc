@@ -29,7 +29,7 @@ std::optional<Served> reason_against(const OrderRun::Setup& setup) {
   if (!std::ranges::all_of(setup.shards, table_of)) return Served::failed;
   if (rows::indexed_filter(*table_of(setup.shards[0])->layout->shape, setup.job.inputs[0].filters) != nullptr)
     return Served::index;
-  if (setup.counted || setup.most_keys != SIZE_MAX) return Served::too_costly;
+  if (setup.most_keys != SIZE_MAX) return Served::too_costly;
   return std::nullopt;
 }
 
@@ -46,10 +46,9 @@ const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>>
 
 }  // namespace
 
-SumRunner::SumRunner(Env& env, Scheduler& scheduler, std::function<void(Setup, Done)> run_on_all_rows)
+SumRunner::SumRunner(Env& env, Scheduler& scheduler)
     : env_(env),
       scheduler_(scheduler),
-      run_on_all_rows_(std::move(run_on_all_rows)),
       shelf_(env),
       orders_(env.metrics.counter("sums_orders_total", "Orders that were answered from stored sums")),
       scans_(env.metrics.counter("sums_scans_total", "Orders that stored sums might have served, and that scanned")),
@@ -66,12 +65,12 @@ bool SumRunner::draws(const Setup& setup) const {
   return percent >= 100 || (percent > 0 && checksum(encode(setup.job.inputs)) % 100 < percent);
 }
 
-void SumRunner::run(Setup setup, Done done, bool is_rehearsal) {
+void SumRunner::run(Setup setup, Done done, Fallback fallback, bool is_rehearsal) {
   if (const std::optional<Served> reason = demand_ != nullptr ? reason_against(setup) : Served::off) {
     setup.served = *reason;
-    return run_on_all_rows_(std::move(setup), std::move(done));
+    return fallback(std::move(setup), std::move(done));
   }
-  submit(std::make_unique<Pending>(std::move(setup), std::move(done), is_rehearsal));
+  submit(std::make_unique<Pending>(std::move(setup), std::move(done), std::move(fallback), is_rehearsal));
 }
 
 void SumRunner::submit(std::unique_ptr<Pending> pending) {
@@ -98,11 +97,13 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
     if (verdict || verdict.error().reason != kDamagedSums) break;
     TH_PROBE("sums.damage_met");
     damage_.Increment();
+    shelf_.note_damage();
   }
   pending.worked += env_.loop.now() - began;
   if (!misses.empty()) return Again::after_the_disk;
   if (verdict) return *std::move(verdict);
   if (verdict.error().reason == kTooManyToOpen) return Served::too_costly;
+  if (deserves_more(verdict.error()) && !pending.setup.dear) return Again::as_dear;
   // A scan gives the right answer, so the caller hears nothing of it.
   if (verdict.error().code == Code::internal) log::error("{}: please report this", verdict.error().detail);
   TH_PROBE("sums.order_failed");
@@ -166,7 +167,7 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
     }
     scans_.Increment();
     pending->setup.served = *reason;
-    return run_on_all_rows_(std::move(pending->setup), std::move(pending->done));
+    return pending->fallback(std::move(pending->setup), std::move(pending->done));
   }
   if (std::get<Again>(verdict) == Again::as_dear) {
     pending->setup.dear = true;

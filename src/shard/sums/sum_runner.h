@@ -15,7 +15,10 @@ class SumRunner {
   // Called on any thread.
   using GetMenu = std::function<std::shared_ptr<const Menu>()>;
 
-  SumRunner(Env& env, Scheduler& scheduler, std::function<void(Setup, Done)> run_on_all_rows);
+  // Takes an order that sums do not answer. Its Setup::served says why.
+  using Fallback = Fn<void(Setup, Done)>;
+
+  SumRunner(Env& env, Scheduler& scheduler);
 
   // Before the first order. Until then nothing has sums. The demand outlives it.
   void attach(Demand& demand, GetMenu menu);
@@ -23,13 +26,14 @@ class SumRunner {
 
   // Whether the order is of the share that Limits::stored_sums_percent gives to this path. All hosts draw alike.
   bool draws(const Setup& setup) const;
-  // Calls `done` on the loop, later. A rehearsal is no demand, and is refused if it lacks sums.
-  void run(Setup setup, Done done, bool is_rehearsal = false);
+  // Calls `done` on the loop, later, or else the fallback. A rehearsal is no demand, and is refused if it lacks sums.
+  void run(Setup setup, Done done, Fallback fallback, bool is_rehearsal = false);
 
  private:
   struct Pending {
     Setup setup;
     Done done;
+    Fallback fallback;
     bool is_rehearsal = false;
     bool is_counted = is_rehearsal;
     int parkings = 0;
@@ -48,7 +52,6 @@ class SumRunner {
 
   Env& env_;
   Scheduler& scheduler_;
-  std::function<void(Setup, Done)> run_on_all_rows_;
   Shelf shelf_;
   Demand* demand_ = nullptr;
   GetMenu menu_;

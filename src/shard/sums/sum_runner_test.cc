@@ -32,10 +32,7 @@ class SummingHost : public Host {
   }
 
   void restart() {
-    const auto scan = [this](OrderRun::Setup setup, SumRunner::Done done) {
-      OrderRun::start(env(), scheduler(), std::move(setup), std::move(done));
-    };
-    runners_.emplace_back(env(), scheduler(), scan).attach(demand_, [this] { return menu_; });
+    runners_.emplace_back(env(), scheduler()).attach(demand_, [this] { return menu_; });
   }
 
   void list(const Job& job, bool by_blocks = false) {
@@ -78,10 +75,16 @@ class SummingHost : public Host {
   }
 
   // Returns the rows that the function got, or nothing if the order was a scan.
-  std::optional<std::uint64_t> expect_same(const Job& job, const Versions& fenced) {
-    const auto outcome =
-        world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup_for(job, fenced), done); });
-    EXPECT_EQ(seen(outcome, job), seen(run_plainly(job, fenced), job)) << "stage " << job.stage << " at " << clock();
+  std::optional<std::uint64_t> expect_same(const Job& job, const Versions& fenced, bool counted = false) {
+    const auto scan = [this](OrderRun::Setup setup, SumRunner::Done done) {
+      OrderRun::start(env(), scheduler(), std::move(setup), std::move(done));
+    };
+    OrderRun::Setup setup = setup_for(job, fenced);
+    setup.counted = counted;
+    const auto outcome = world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
+    setup.plain = true;
+    const auto plain = world().await<OrderRun::Outcome>([&](auto done) { scan(setup, done); });
+    EXPECT_EQ(seen(outcome, job), seen(plain, job)) << "stage " << job.stage << " at " << clock();
     if (outcome.details[0].served != Served::sums) return std::nullopt;
     std::uint64_t read_rows = 0;
     for (const CoveredDetail& detail : outcome.details) read_rows += detail.read_rows;
@@ -160,7 +163,7 @@ TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
         const std::int64_t from = host.below(host.clock()) - 400;
         const std::string cuts = window(from, from + host.below(host.clock() >> host.below(3)));
         const Job job = job_for(host.random().pick(routes), cuts + host.random().pick(kFilters));
-        summed += host.expect_same(job, call == 0 ? earlier : host.versions()) ? 1 : 0;
+        summed += host.expect_same(job, call == 0 ? earlier : host.versions(), /*counted=*/call == 1) ? 1 : 0;
       }
     }
   }

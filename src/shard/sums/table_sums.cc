@@ -127,24 +127,37 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   for (const Recipe& recipe : recipes) add_columns(recipe.job().inputs[0], columns);
   const std::shared_ptr<const Delta> delta = TH_TRY(changes_.at(version, columns, nullptr));
   if (const std::lock_guard guard(mutex_); cover_ && cover_->delta != delta) cover_ = nullptr;
-  const Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
-  const Agenda::Entry* next = nullptr;
-  Progress progress;
-  for (const auto known = index(); const Agenda::Entry& entry : agenda.entries()) {
-    if (Agenda::lacking(*known, entry, recipes).empty()) continue;
-    progress.rows_left += entry.block != nullptr ? entry.block->summary().rows : 0;
-    if (next == nullptr) next = &entry;
+  // Most new layouts differ only in their dead rows.
+  std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
+                                      static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));
+  for (const Recipe& recipe : recipes) state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id));
+  for (const auto& block : delta->removed()) {
+    if (Agenda::is_summed(*block, env_.limits.block_rows))
+      state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
   }
+  if (done_for_ == state) return Progress{.is_done = true};
+  done_for_.reset();
+  const Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
+  const Progress progress = TH_TRY(take_step(agenda, recipes, *version.layout, wish.is_led));
+  if (progress.is_done) done_for_ = state;
+  return progress;
+}
+
+Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span<const Recipe> recipes,
+                                                 const rows::Layout& layout, bool is_led) {
+  const auto first = std::ranges::find_if(agenda.entries(), [&, known = index()](const Agenda::Entry& entry) {
+    return !Agenda::lacking(*known, entry, recipes, 1).empty();
+  });
+  const Agenda::Entry* const next = first != agenda.entries().end() ? &*first : nullptr;
+  Progress progress;
   if (std::optional<Index> pruned = agenda.prune(*index(), recipes, /*finally=*/next == nullptr)) {
     if (pruned->files() != index()->files() || pruned->complete != index()->complete) ++unsaved_;
     publish(*std::move(pruned));
   }
   if (next != nullptr && unsaved_ < kMostUnsaved) {
-    std::vector<Recipe> lacked = Agenda::lacking(*index(), *next, recipes);
-    lacked.resize(std::min(lacked.size(), kMostFamiliesAtOnce));
-    TH_TRY(make(*next, lacked, *version.layout));
-    if (wish.is_led) counters_.made_at = env_.loop.now();
-    if (next->block != nullptr && !wish.is_led) next->block->pass_by();
+    TH_TRY(make(*next, Agenda::lacking(*index(), *next, recipes, kMostFamiliesAtOnce), layout));
+    if (is_led) counters_.made_at = env_.loop.now();
+    if (next->block != nullptr && !is_led) next->block->pass_by();
     return progress;
   }
   progress.is_done = next == nullptr;

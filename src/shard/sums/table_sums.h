@@ -17,7 +17,8 @@ struct Counters {
 
   prometheus::Counter& blocks_made;
   prometheus::Counter& making_s;
-  std::atomic<Instant> made_at;  // When the latest series of a led partition were.
+  std::atomic<Instant> made_at;           // When the latest series of a led partition were.
+  std::atomic<std::uint64_t> damage = 0;  // Rises when an order has met a damaged file.
 };
 
 // The stored sums of one table of one replica. Orders read them while one thread at a time brings them up to date.
@@ -32,7 +33,6 @@ class TableSums {
   struct Progress {
     // Every node has its series, and no file holds sums of a block that the version lacks, or of another family.
     bool is_done = false;
-    std::uint64_t rows_left = 0;  // Of the blocks that still lack a series.
   };
 
   // Whether some partition of the node has completed the first of these families, and not the second.
@@ -56,6 +56,8 @@ class TableSums {
   void load_once();
   Result<> discard();
   std::vector<Recipe> recipes_for(const Wish& wish) const;
+  Result<Progress> take_step(const Agenda& agenda, std::span<const Recipe> recipes, const rows::Layout& layout,
+                             bool is_led);
   Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout);
   Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, bool in_memory);
   Result<> save();
@@ -72,7 +74,8 @@ class TableSums {
   std::mutex making_;                                      // Guards the next few.
   absl::btree_map<std::uint64_t, std::uint64_t> on_disk_;  // The sizes of the files, by number.
   std::uint64_t last_number_ = 0;
-  std::uint32_t unsaved_ = 0;  // Changes that the index on the disk lacks.
+  std::uint32_t unsaved_ = 0;              // Changes that the index on the disk lacks.
+  std::optional<std::uint64_t> done_for_;  // A hash of all that the last step, if it was done, depended on.
   bool is_discarded_ = false;
 
   mutable std::mutex mutex_;  // Guards the rest.
