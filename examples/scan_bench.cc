@@ -2,7 +2,7 @@
 // merchants over long windows, and scans with a new filter. Each figure is the CPU time of whole orders of
 // examples/risk over four partitions, whose files are in the page cache. The folder is filled by the first run, and
 // serves the next.
-//   scan_bench FOLDER [days=120] [edges,accounts,merchants,scans] [the service compiled with ids of strings]
+//   scan_bench FOLDER [days=120] [edges,accounts,merchants,scans,kernels,changes] [the service compiled with ids of strings]
 
 #include <fstream>
 #include <sstream>
@@ -11,7 +11,10 @@
 #include "os/disk/posix_files.h"
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
+#include "shard/run/adder.h"
 #include "shard/run/order_run.h"
+#include "shard/sums/changes.h"
+#include "shard/sums/edges.h"
 
 namespace th {
 namespace {
@@ -95,7 +98,96 @@ class Bench {
     }
   }
 
+  // As a reader of stored sums reads rows: eight edges of about 500, or whole blocks for a filter without sums.
+  void time_kernels() {
+    for (std::uint32_t stage = 0; stage < kStages.size(); ++stage) {
+      for (const std::int64_t risk : {0, 500, 970}) {
+        const Question question{stage, {}, risk > 0 ? Filters{{"risk_score", ge, std::vector{risk}}} : Filters()};
+        std::uint64_t rows = 0;
+        const double edges_s = least_seconds(300, [&] { feed(question, [&](auto&... all) { add_edges(all...); }); });
+        const double blocks_s =
+            least_seconds(1, [&] { rows = feed(question, [&](auto&... all) { add_blocks(all...); }); });
+        fmt::print("{:14} risk from {:3}: {:6.1f} us for edges, {:5.2f} ns a row of whole blocks\n", kStages[stage],
+                   risk, edges_s * 1e6, blocks_s * 1e9 / static_cast<double>(rows));
+      }
+    }
+  }
+
+  // An hour's corrections of one host.
+  void time_changes() {
+    constexpr int kCorrections = 12'000;
+    const std::array columns{Ledger::kAccount, Ledger::kMerchant, Ledger::kAmount, Ledger::kKind, Ledger::kRisk};
+    const auto look = [&](std::array<sums::Changes, kPartitions>& changes) {
+      for (std::uint32_t at = 0; at < kPartitions; ++at)
+        TH_CHECK(changes[at].at(*replicas_[at].partition().version()->find(kTable), columns, nullptr));
+    };
+    std::array<sums::Changes, kPartitions> changes;
+    double following_s = 0;
+    for (int done = 0; done < kCorrections; ++done) {
+      correct();
+      following_s -= rig::thread_seconds();
+      look(changes);
+      following_s += rig::thread_seconds();
+    }
+    const double anew_s = least_seconds(1, [&] {
+      std::array<sums::Changes, kPartitions> fresh;
+      look(fresh);
+    });
+    fmt::print("deltas: {:.1f} us for a correction, {:.2f} us without one, {:.1f} ms from nothing\n",
+               following_s / kCorrections * 1e6, least_seconds(10'000, [&] { look(changes); }) * 1e6, anew_s * 1e3);
+  }
+
  private:
+  // The mean of so many runs, in the best of several rounds.
+  static double least_seconds(int runs, absl::FunctionRef<void()> run) {
+    double least = INFINITY;
+    for (int round = 0; round < 9; ++round) {
+      const double start_s = rig::thread_seconds();
+      for (int done = 0; done < runs; ++done) run();
+      least = std::min(least, (rig::thread_seconds() - start_s) / runs);
+    }
+    return least;
+  }
+
+  void add_edges(sums::Edges& edges, std::uint32_t partition, const rows::Layout& layout) {
+    for (int edge = 0; edge < 2; ++edge) {
+      const rows::Segment& segment = layout.segments[random_.below(layout.segments.size())];
+      const rows::Range window{segment.order.min + below(segment.order.max - segment.order.min + 1), INT64_MAX};
+      if (const auto located = edges.locate(*segment.block, window).value()) {
+        const std::uint32_t step_end = std::min(segment.rows, (located->outer.begin / 1024 + 1) * 1024);
+        edges.add(partition, *segment.block, {located->outer.begin, step_end}, window);
+      }
+    }
+  }
+
+  static void add_blocks(sums::Edges& edges, std::uint32_t partition, const rows::Layout& layout) {
+    for (const rows::Segment& segment : std::span(layout.segments).first(layout.segments.size() / 4))
+      edges.add(partition, *segment.block, {0, segment.rows}, rows::Range::all());
+  }
+
+  // Returns the rows before the filter.
+  std::uint64_t feed(const Question& question,
+                     absl::FunctionRef<void(sums::Edges&, std::uint32_t&, const rows::Layout&)> add) {
+    const abi::Stage& stage = program_->manifest().stages[question.stage];
+    const ScanSpec input = bind_scan(kTable, schema_, stage.inputs[0], question.filters).value();
+    rows::Misses misses;
+    sums::Edges edges(input, misses);
+    for (std::uint32_t at = 0; at < kPartitions; ++at) {
+      const rows::TableVersion& table = *replicas_[at].partition().version()->find(kTable);
+      TH_CHECK(edges.enter(table));
+      add(edges, at, *table.layout);
+    }
+    TH_CHECK(edges.fetch());
+    if (!misses.empty()) {
+      misses.wait();
+      return feed(question, add);
+    }
+    const Allowance allowance{env_.limits.budget_ceiling, 1h};
+    Adder adder(stage, {}, allowance.budget);
+    TH_CHECK(program_->run_shaped(question.stage, "", edges, adder, allowance));
+    return edges.listed_rows();
+  }
+
   std::int64_t below(std::int64_t bound) { return static_cast<std::int64_t>(random_.below(bound)); }
   std::size_t zipf(std::size_t count) {
     return static_cast<std::size_t>(std::pow(count + 1, static_cast<double>(below(1'000'000)) / 1e6)) - 1;
@@ -238,7 +330,7 @@ class Bench {
 int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   const std::vector<std::string> words(arguments + 1, arguments + count);
   if (words.empty()) {
-    fmt::print(stderr, "usage: scan_bench FOLDER [days] [edges,accounts,merchants,scans] [service with string ids]\n");
+    fmt::print(stderr, "usage: scan_bench FOLDER [days] [edges,accounts,merchants,scans,kernels,changes] [service with string ids]\n");
     return 2;
   }
   std::filesystem::create_directories(words[0]);
@@ -247,5 +339,7 @@ int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   if (wants("edges")) bench.time_edges();
   if (wants("accounts")) bench.time_accounts();
   if (wants("scans")) bench.time_scans();
+  if (wants("kernels")) bench.time_kernels();
+  if (wants("changes")) bench.time_changes();
   if (wants("merchants")) bench.time_merchants();
 }
