@@ -2,7 +2,7 @@
 // merchants over long windows, and scans with a new filter. Each figure is the CPU time of whole orders of
 // examples/risk over four partitions, whose files are in the page cache. The folder is filled by the first run, and
 // serves the next.
-//   scan_bench FOLDER [days=120] [edges,accounts,merchants,scans,kernels,changes] [the service compiled with ids of strings]
+//   scan_bench FOLDER [days=120] [edges,accounts,merchants,scans,steps,blocks,changes] [the service compiled with ids of strings]
 
 #include <fstream>
 #include <sstream>
@@ -99,17 +99,16 @@ class Bench {
   }
 
   // As a reader of stored sums reads rows: eight edges of about 500, or whole blocks for a filter without sums.
-  void time_kernels() {
+  void time_portions(bool are_whole) {
     for (std::uint32_t stage = 0; stage < kStages.size(); ++stage) {
+      fmt::print("{:14}", kStages[stage]);
       for (const std::int64_t risk : {0, 500, 970}) {
         const Question question{stage, {}, risk > 0 ? Filters{{"risk_score", ge, std::vector{risk}}} : Filters()};
-        std::uint64_t rows = 0;
-        const double edges_s = least_seconds(300, [&] { feed(question, [&](auto&... all) { add_edges(all...); }); });
-        const double blocks_s =
-            least_seconds(1, [&] { rows = feed(question, [&](auto&... all) { add_blocks(all...); }); });
-        fmt::print("{:14} risk from {:3}: {:6.1f} us for edges, {:5.2f} ns a row of whole blocks\n", kStages[stage],
-                   risk, edges_s * 1e6, blocks_s * 1e9 / static_cast<double>(rows));
+        double rows = 0;
+        const double seconds = least_seconds(are_whole ? 1 : 300, [&] { rows = feed(question, are_whole); });
+        fmt::print(" {:7.2f}", are_whole ? seconds * 1e9 / rows : seconds * 1e6);
       }
+      fmt::print(" {}, if all, half and 3% pass\n", are_whole ? "ns a row" : "us");
     }
   }
 
@@ -166,8 +165,7 @@ class Bench {
   }
 
   // Returns the rows before the filter.
-  std::uint64_t feed(const Question& question,
-                     absl::FunctionRef<void(sums::Edges&, std::uint32_t&, const rows::Layout&)> add) {
+  double feed(const Question& question, bool are_whole) {
     const abi::Stage& stage = program_->manifest().stages[question.stage];
     const ScanSpec input = bind_scan(kTable, schema_, stage.inputs[0], question.filters).value();
     rows::Misses misses;
@@ -175,17 +173,17 @@ class Bench {
     for (std::uint32_t at = 0; at < kPartitions; ++at) {
       const rows::TableVersion& table = *replicas_[at].partition().version()->find(kTable);
       TH_CHECK(edges.enter(table));
-      add(edges, at, *table.layout);
+      are_whole ? add_blocks(edges, at, *table.layout) : add_edges(edges, at, *table.layout);
     }
     TH_CHECK(edges.fetch());
     if (!misses.empty()) {
       misses.wait();
-      return feed(question, add);
+      return feed(question, are_whole);
     }
     const Allowance allowance{env_.limits.budget_ceiling, 1h};
     Adder adder(stage, {}, allowance.budget);
     TH_CHECK(program_->run_shaped(question.stage, "", edges, adder, allowance));
-    return edges.listed_rows();
+    return static_cast<double>(edges.listed_rows());
   }
 
   std::int64_t below(std::int64_t bound) { return static_cast<std::int64_t>(random_.below(bound)); }
@@ -330,7 +328,7 @@ class Bench {
 int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   const std::vector<std::string> words(arguments + 1, arguments + count);
   if (words.empty()) {
-    fmt::print(stderr, "usage: scan_bench FOLDER [days] [edges,accounts,merchants,scans,kernels,changes] [service with string ids]\n");
+    fmt::print(stderr, "usage: scan_bench FOLDER [days] [edges,accounts,merchants,scans,steps,blocks,changes] [service with string ids]\n");
     return 2;
   }
   std::filesystem::create_directories(words[0]);
@@ -339,7 +337,8 @@ int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   if (wants("edges")) bench.time_edges();
   if (wants("accounts")) bench.time_accounts();
   if (wants("scans")) bench.time_scans();
-  if (wants("kernels")) bench.time_kernels();
+  if (wants("steps")) bench.time_portions(false);
+  if (wants("blocks")) bench.time_portions(true);
   if (wants("changes")) bench.time_changes();
   if (wants("merchants")) bench.time_merchants();
 }

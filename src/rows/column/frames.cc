@@ -1,6 +1,6 @@
 #include "rows/column/frames.h"
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/fixed_array.h>
 
 #include "rows/column/kernels.h"
 
@@ -89,10 +89,14 @@ bool walk(abi::Reader& reader, std::uint32_t count, std::int64_t& base, Visit vi
 // Frames that vector code may read: those near the end of the bytes point into a copy with slack.
 class FrameList {
  public:
+  // No frame is shorter than two bytes.
+  FrameList(const abi::Reader& reader, std::uint32_t count)
+      : frames_(std::min<std::size_t>((std::size_t{count} + kFrameRows - 1) / kFrameRows, reader.rest().size() / 2)) {}
+
   bool read(abi::Reader& reader, std::uint32_t count, std::int64_t base) {
     const char* end = reader.rest().data() + reader.rest().size();
     const char* copied_from = nullptr;
-    frames_.reserve(std::min<std::size_t>(count / kFrameRows + 1, reader.rest().size()));
+    Frame* out = frames_.data();
     const char* next = reader.rest().data();
     for (; count >= kFrameRows && end - next >= std::ptrdiff_t{kVectorSlackBytes}; count -= kFrameRows) {
       std::uint64_t word = 0;
@@ -102,8 +106,10 @@ class FrameList {
       const std::size_t head_bytes = read_short_head(word, rise, bits);
       const std::size_t size_bytes = head_bytes + std::size_t{bits} * (kFrameRows / 8);
       if (head_bytes == 0 || std::cmp_less(end - next, size_bytes + kVectorSlackBytes)) break;
+      // Each head waits for the one before, so its likely place is fetched some frames ahead.
+      __builtin_prefetch(next + kHeadsAhead * size_bytes);
       base = static_cast<std::int64_t>(static_cast<std::uint64_t>(base) + rise);
-      frames_.emplace_back(next + head_bytes, base, bits, kFrameRows);
+      *out++ = {next + head_bytes, base, bits, kFrameRows};
       next += size_bytes;
     }
     reader.bytes(next - reader.rest().data());
@@ -114,14 +120,16 @@ class FrameList {
         std::fill_n(std::copy_n(copied_from, left_bytes, tail_.begin()), kVectorSlackBytes, 0);
       }
       if (copied_from != nullptr) frame.packed = &tail_[frame.packed - copied_from];
-      frames_.push_back(frame);
+      *out++ = frame;
     });
   }
 
-  std::span<const Frame> frames() const { return frames_; }
+  std::span<const Frame> frames() const { return {frames_.data(), frames_.size()}; }
 
  private:
-  absl::InlinedVector<Frame, 32> frames_;
+  static constexpr std::size_t kHeadsAhead = 4;
+
+  absl::FixedArray<Frame, 32> frames_;
   std::array<char, kMostFrameBytes + 2 * kVectorSlackBytes> tail_;
 };
 
@@ -156,7 +164,7 @@ bool get_frame(abi::Reader& reader, std::uint32_t count, Frame& frame) {
 
 bool get_frames(abi::Reader& reader, std::uint32_t count, std::vector<std::int64_t>& values, OnlyRows only,
                 std::int64_t base) {
-  FrameList list;
+  FrameList list(reader, count);
   if (!list.read(reader, count, base)) return false;
   if (only) {
     values.resize(only->size());
@@ -177,7 +185,7 @@ bool skip_frames(abi::Reader& reader, std::uint32_t count, std::int64_t& base) {
 std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage,
                                     OnlyRows only) {
   abi::Reader reader(frames.bytes);
-  FrameList list;
+  FrameList list(reader, count);
   if (!list.read(reader, count, frames.base)) return std::nullopt;
   const Range reach = reach_of(list.frames());
   if (!allowed.contains(reach.min)) return std::nullopt;

@@ -1,6 +1,9 @@
 #include "rows/column/kernels.h"
 
 #include <array>
+#include <utility>
+
+#include "rows/column/unpack_avx2.h"
 
 // Highway compiles the part of this file in HWY_NAMESPACE once for each instruction set.
 #undef HWY_TARGET_INCLUDE
@@ -180,6 +183,12 @@ HWY_INLINE void unpack_as(std::span<const Frame> frames, std::int64_t base, Out*
   constexpr std::uint32_t kStep = hn::MaxLanes(lanes);
   for (const Frame frame : frames) {
     const auto rise = static_cast<Lane>(Range{base, frame.base}.spread());
+#if HWY_TARGET == HWY_AVX2
+    if (frame.bits <= avx2::kMostBits) [[likely]] {
+      avx2::unpack(frame, rise, std::exchange(out, out + frame.count));
+      continue;
+    }
+#endif
     if constexpr (kStep >= 8 && !HWY_HAVE_SCALABLE) {
       constexpr int kLaneBits = sizeof(Lane) * 8;
       const hn::Rebind<std::uint32_t, Tag<Lane>> small;

@@ -74,6 +74,28 @@ TEST(Kernels, ListedRowsAreCopiedLikeMaskedOnes) {
   });
 }
 
+TEST(Kernels, FramesOfAnyWidthUnpackToTheirValues) {
+  on_every_target([](fake::Random& random, const Sample& /*sample*/) {
+    const auto width = random.one_of<std::uint8_t>({1, 2, 4, 8});
+    Bytes packed(1024 + kVectorSlackBytes, '\0');
+    for (char& byte : packed) byte = static_cast<char>(random.next());
+    std::array<Frame, 3> frames;
+    Bytes expected;
+    for (Frame& frame : frames) {
+      const auto bits = static_cast<std::uint32_t>(random.below(width * 8 + 1));
+      frame = {packed.data(), static_cast<std::int64_t>(random.next()), bits > 56 ? 64 : bits,
+               1 + static_cast<std::uint32_t>(random.below(128))};
+      for (std::uint32_t at = 0; at < frame.count; ++at) {
+        const std::uint64_t offset = Range{7, frame[at]}.spread();
+        expected.append(reinterpret_cast<const char*>(&offset), width);
+      }
+    }
+    const Buffer out(expected.size());
+    unpack_frames(frames, 7, width, out.data());
+    ASSERT_EQ(std::string_view(reinterpret_cast<const char*>(out.data()), expected.size()), expected);
+  });
+}
+
 TEST(Kernels, RangesKeepTheRightRows) {
   on_every_target([](fake::Random& random, Sample sample) {
     const auto end = [&] {
