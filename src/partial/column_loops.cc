@@ -52,6 +52,19 @@ GroupSums find_group_sums(std::span<const std::int64_t> groups, std::int64_t bas
   return sum_each(groups, base, values, std::make_index_sequence<kMostComparedGroups>());
 }
 
+// One word counts all groups at once, in a byte for each.
+GroupSums find_group_counts(std::span<const std::int64_t> groups, std::int64_t base) {
+  constexpr std::size_t kMostCounted = 240;
+  GroupSums counts{};
+  for (std::size_t first = 0; first < groups.size(); first += kMostCounted) {
+    std::uint64_t bytes = 0;
+    for (const std::int64_t group : groups.subspan(first, std::min(kMostCounted, groups.size() - first)))
+      bytes += std::uint64_t{1} << (group - base) * 8;
+    for (std::size_t group = 0; group < counts.size(); ++group) counts[group] += (bytes >> group * 8) & UINT8_MAX;
+  }
+  return counts;
+}
+
 std::uint64_t find_bits(std::span<const std::int64_t> values, std::int64_t base) {
   std::uint64_t bits = 0;
   for (const std::int64_t value : values) bits |= std::uint64_t{1} << (value - base);
@@ -109,6 +122,7 @@ namespace {
 HWY_EXPORT(find_extremes);
 HWY_EXPORT(find_sum);
 HWY_EXPORT(find_group_sums);
+HWY_EXPORT(find_group_counts);
 HWY_EXPORT(find_bits);
 HWY_EXPORT(test_counting);
 HWY_EXPORT(weigh_rows);
@@ -122,6 +136,10 @@ std::int64_t sum_of(std::span<const std::int64_t> values) { return HWY_DYNAMIC_D
 std::array<std::int64_t, kMostComparedGroups> sums_by_group(std::span<const std::int64_t> groups, std::int64_t base,
                                                             std::size_t count, std::span<const std::int64_t> values) {
   return HWY_DYNAMIC_DISPATCH(find_group_sums)(groups, base, count, values.data());
+}
+
+std::array<std::int64_t, kMostComparedGroups> counts_by_group(std::span<const std::int64_t> groups, std::int64_t base) {
+  return HWY_DYNAMIC_DISPATCH(find_group_counts)(groups, base);
 }
 
 std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base) {

@@ -19,9 +19,11 @@ struct Extremes {
 // There is at least one value.
 Extremes extremes_of(std::span<const std::int64_t> values);
 // At least the sum of their absolute values. There is at least one.
+inline __int128 magnitude_of(Extremes extremes, std::size_t count) {
+  return std::max(-__int128{extremes.lowest}, __int128{extremes.highest}) * count;
+}
 inline __int128 magnitude_of(std::span<const std::int64_t> values) {
-  const auto [lowest, highest] = extremes_of(values);
-  return std::max(-__int128{lowest}, __int128{highest}) * values.size();
+  return magnitude_of(extremes_of(values), values.size());
 }
 
 // It wraps around.
@@ -31,6 +33,8 @@ inline constexpr std::size_t kMostComparedGroups = 8;
 // Element g is the sum of the values whose group is base + g. There are `count` groups, and no sum may overflow.
 std::array<std::int64_t, kMostComparedGroups> sums_by_group(std::span<const std::int64_t> groups, std::int64_t base,
                                                             std::size_t count, std::span<const std::int64_t> values);
+// The same if each value is 1.
+std::array<std::int64_t, kMostComparedGroups> counts_by_group(std::span<const std::int64_t> groups, std::int64_t base);
 // Bit i is set if some value is base + i. All are less than 64 above the base.
 std::uint64_t bits_of(std::span<const std::int64_t> values, std::int64_t base);
 // Whether they are 0, 1, 2 and so on.

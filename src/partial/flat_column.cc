@@ -123,7 +123,8 @@ void FlatColumn::add(const Groups& groups, std::span<const std::int64_t> values)
   TH_CHECK(of.size() == values.size() && cells.size() <= kMostGroups);
   if (merge_ == abi::Merge::min) return add_records<std::less<>>(groups, values);
   if (merge_ == abi::Merge::max) return add_records<std::greater<>>(groups, values);
-  if (!cannot_overflow(values)) {
+  const Extremes extremes = extremes_of(values);
+  if (magnitude_of(extremes, values.size()) > INT64_MAX) {
     return add_each([groups](std::size_t i) { return groups.cells[groups.of[i] - groups.base]; }, values);
   }
   const auto add_sums = [&](const auto& sums) {
@@ -131,8 +132,9 @@ void FlatColumn::add(const Groups& groups, std::span<const std::int64_t> values)
       if (sums[group] != 0) add(cells[group], {&sums[group], 1});
     }
   };
-  cells.size() <= kMostComparedGroups ? add_sums(sums_by_group(of, base, cells.size(), values))
-                                      : add_sums(sums_in_lanes(groups, values));
+  if (cells.size() > kMostComparedGroups) return add_sums(sums_in_lanes(groups, values));
+  const bool counts = extremes.lowest == 1 && extremes.highest == 1;
+  add_sums(counts ? counts_by_group(of, base) : sums_by_group(of, base, cells.size(), values));
 }
 
 FlatColumn FlatColumn::subset(std::span<const std::uint32_t> cells) const {
