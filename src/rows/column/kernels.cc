@@ -43,6 +43,21 @@ HWY_INLINE void store_narrowed(hn::Vec<D> values, D lanes, Out* out) {
   }
 }
 
+// Calls `use(row, bits)` for each `step` rows of a run, with their bits of the mask. It passes over empty words.
+template <class Use>
+HWY_INLINE void for_each_step(std::uint32_t rows, const std::uint64_t* mask, std::uint32_t step, Use use) {
+  const std::uint64_t lane_bits = (std::uint64_t{1} << step) - 1;
+  for (std::uint32_t first = 0; first < rows; first += 64) {
+    const std::uint64_t set = mask[first / 64];
+    if (set == 0) continue;
+    if (rows - first >= 64) [[likely]] {
+      for (std::uint32_t at = 0; at < 64; at += step) use(first + at, (set >> at) & lane_bits);
+    } else {
+      for (std::uint32_t at = 0; at < rows - first; at += step) use(first + at, (set >> at) & lane_bits);
+    }
+  }
+}
+
 template <class In, class Out>
 TH_READS_SLACK void copy_as(const In* in, std::int64_t base, std::uint32_t rows, const std::uint64_t* mask, Out* out) {
   using Lane = std::conditional_t<sizeof(Out) == 8, std::uint64_t, std::uint32_t>;
@@ -54,19 +69,18 @@ TH_READS_SLACK void copy_as(const In* in, std::int64_t base, std::uint32_t rows,
       store_narrowed(hn::Add(load_widened(lanes, in + at), bases), lanes, out + at);
     return;
   }
-  const std::uint64_t lane_bits = (std::uint64_t{1} << step) - 1;
-  for (std::uint32_t word = 0; word < mask_words(rows); ++word, in += 64) {
-    const std::uint64_t set = mask[word];
-    if (set == 0) continue;
-    const std::uint32_t present = std::min(64U, rows - word * 64);
-    for (std::uint32_t at = 0; at < 64; at += step) {
-      if (at >= present) break;
-      const std::uint64_t bits = (set >> at) & lane_bits;
-      const auto chosen = hn::LoadMaskBits(lanes, reinterpret_cast<const std::uint8_t*>(&bits));
-      store_narrowed(hn::Compress(hn::Add(load_widened(lanes, in + at), bases), chosen), lanes, out);
-      out += std::popcount(bits);
+  // Values are compressed before they are widened, when twice as many fit a vector.
+  constexpr bool kWidensLast = HWY_TARGET == HWY_AVX2 && sizeof(In) < 8 && sizeof(Out) == 8;
+  const Tag<std::conditional_t<kWidensLast, std::uint32_t, Lane>> stored;
+  for_each_step(rows, mask, hn::Lanes(stored), [&](std::uint32_t row, std::uint64_t bits) HWY_ATTR TH_READS_SLACK {
+    const auto chosen = hn::CompressBits(load_widened(stored, in + row), reinterpret_cast<const std::uint8_t*>(&bits));
+    if constexpr (kWidensLast) {
+      avx2::store_widened(chosen.raw, base, out);
+    } else {
+      store_narrowed(hn::Add(chosen, bases), lanes, out);
     }
-  }
+    out += std::popcount(bits);
+  });
 }
 
 template <class Out>
