@@ -138,7 +138,26 @@ void gather(const Packed& values, std::span<const std::uint32_t> rows, std::uint
   values.width == 4 ? gather_as<std::uint32_t>(values, rows, out) : gather_as<std::uint64_t>(values, rows, out);
 }
 
+std::uint32_t count(std::uint32_t rows, const std::uint64_t* mask) {
+  std::uint32_t set = 0;
+  for (std::uint32_t word = 0; word < mask_words(rows); ++word) set += std::popcount(mask[word]);
+  return set;
+}
+
+// It writes four rows of a word without asking how many it has, which no processor could predict.
+HWY_INLINE void list_few(Run run, const std::uint64_t* mask, std::uint32_t* out) {
+  for (std::uint32_t first = run.begin; first < run.end; first += 64) {
+    std::uint64_t set = *mask++;
+    std::uint32_t* next = std::exchange(out, out + std::popcount(set));
+    do {
+      for (int each = 0; each < 4; ++each, set &= set - 1) *next++ = first + std::countr_zero(set);
+    } while (set != 0);
+  }
+}
+
 void list(Run run, const std::uint64_t* mask, std::uint32_t* out) {
+  constexpr std::uint32_t kFewOneIn = 24;
+  if (count(run.size(), mask) * kFewOneIn <= run.size()) return list_few(run, mask, out);
   const Tag<std::uint32_t> lanes;
   const auto step = static_cast<std::uint32_t>(hn::Lanes(lanes));
   const std::uint64_t lane_bits = (std::uint64_t{1} << step) - 1;
@@ -268,12 +287,6 @@ void translate(const std::uint8_t* table, [[maybe_unused]] std::size_t entries, 
 }
 
 // The rest are plain loops, which the compiler does well once it may use the instruction set.
-std::uint32_t count(std::uint32_t rows, const std::uint64_t* mask) {
-  std::uint32_t set = 0;
-  for (std::uint32_t word = 0; word < mask_words(rows); ++word) set += std::popcount(mask[word]);
-  return set;
-}
-
 template <class T>
 HWY_INLINE T highest_as(const T* offsets, std::uint32_t count) {
   T most = 0;
