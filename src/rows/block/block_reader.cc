@@ -154,6 +154,11 @@ Result<OwnedColumn> BlockReader::decode(const StoredStrips& stored, Run rows, On
   return blamed(decode_page(encoded(stored, rows), block_.shape().type(stored.position), only));
 }
 
+Result<bool> BlockReader::decodes_only(std::uint32_t position) {
+  const Page& dictionary = TH_TRY(open_column(position))->dictionary;
+  return dictionary && dictionary->view().values.width == sizeof(std::int64_t);
+}
+
 Page BlockReader::keep(PartId id, OwnedColumn decoded) const {
   if (caching_ == Caching::off) return std::make_shared<const OwnedColumn>(std::move(decoded));
   const std::size_t size_bytes = decoded.size_bytes() + kPartBytes;

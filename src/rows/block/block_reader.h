@@ -67,6 +67,8 @@ class BlockReader {
   Result<> read_stored(std::uint32_t position, Run rows, StoredStrips& into);
   // Some of those rows, which start with a frame. `only` is as for decode_page().
   Result<OwnedColumn> decode(const StoredStrips& stored, Run rows, OnlyRows only = std::nullopt);
+  // Whether decode() gains by `only`. It does where each row is looked up in a dictionary of wide numbers.
+  Result<bool> decodes_only(std::uint32_t position);
   // Null unless it is in the cache.
   Page find(PartId id) const { return caching_ == Caching::on ? block_.find<OwnedColumn>(id, use_) : nullptr; }
   Page keep(PartId id, OwnedColumn decoded) const;

@@ -74,7 +74,7 @@ Run PageWalk::next() {
   return {run.begin - page_.begin, run.end - page_.begin};
 }
 
-Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead, OnlyRows only) {
+Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead, absl::FunctionRef<OnlyRows()> only) {
   if (position >= summary_->columns) return &null_column();
   auto& [page, stored] = slot_of(position);
   const std::uint32_t page_rows = is_cut_ ? kFrameRows : page_rows_of(summary_->rows);
@@ -85,7 +85,8 @@ Result<const ColumnView*> PageWalk::column(std::uint32_t position, bool ahead, O
     const std::uint32_t from = std::max(rest_.begin, page_.begin - std::min(page_.begin, ahead ? kMostRowsAhead : 0));
     TH_TRY(reader_->read_stored(position, {from / page_rows * page_rows, page_.end}, stored));
   }
-  page = reader_->keep(id, TH_TRY(reader_->decode(stored, page_, is_cut_ ? only : std::nullopt)));
+  const bool may_lack_rows = is_cut_ && TH_TRY(reader_->decodes_only(position));
+  page = reader_->keep(id, TH_TRY(reader_->decode(stored, page_, may_lack_rows ? only() : std::nullopt)));
   return &page->view();
 }
 

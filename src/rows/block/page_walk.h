@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "rows/block/block_reader.h"
 
 namespace th::rows {
@@ -16,7 +18,6 @@ class PageWalk {
   void close();
 
   bool is_open() const { return reader_ != nullptr; }
-  bool cuts_pages() const { return is_cut_; }
   bool has_more() const { return rest_.size() > 0; }
   // Moves to the next page, and returns the window's rows in it, counted from the page's first.
   Run next();
@@ -24,8 +25,9 @@ class PageWalk {
   std::uint32_t first_row() const { return page_.begin; }
 
   // Of the current page. With `ahead`, a read takes in the next pages as well. A page that is cut may lack
-  // all rows but `only`.
-  Result<const ColumnView*> column(std::uint32_t position, bool ahead, OnlyRows only = std::nullopt);
+  // all rows but `only`, which is asked if that would spare work.
+  Result<const ColumnView*> column(std::uint32_t position, bool ahead,
+                                   absl::FunctionRef<OnlyRows()> only = [] { return OnlyRows(); });
   // Keeps the columns of the current page alive.
   std::shared_ptr<const void> owner() const;
 

@@ -256,7 +256,7 @@ Result<OwnedColumn> decode_page(const EncodedPage& page, ColumnType type, OnlyRo
   Buffer values;
   Buffer nulls;
   const Range allowed = page.dictionary ? Range{0, page.codes - 1} : allowed_numbers(type);
-  const auto stored = unpack_narrow(page.values, page.rows, allowed, values, only);
+  const auto stored = unpack_narrow(page.values, page.rows, allowed, values);
   const auto flags = page.nulls.bytes.empty() ? Packed() : unpack_narrow(page.nulls, page.rows, {0, 1}, nulls);
   if (!stored || !flags) return bad_column();
   ColumnView view = page.dictionary ? page.dictionary->view() : ColumnView();

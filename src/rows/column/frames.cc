@@ -133,15 +133,17 @@ class FrameList {
   std::array<char, kMostFrameBytes + 2 * kVectorSlackBytes> tail_;
 };
 
-// Contains all that the frames can hold.
-Range reach_of(std::span<const Frame> frames) {
+// A range that contains all that the frames can hold, and their most bits.
+std::pair<Range, std::uint32_t> reach_of(std::span<const Frame> frames) {
   Range reach;
+  std::uint32_t most_bits = 0;
   for (const Frame& frame : frames) {
     Range one{.min = frame.base};
     if (__builtin_add_overflow(frame.base, frame.most_offset(), &one.max)) one.max = Range::all().max;
     reach = reach | one;
+    most_bits = std::max(most_bits, frame.bits);
   }
-  return reach;
+  return {reach, most_bits};
 }
 
 }  // namespace
@@ -182,29 +184,14 @@ bool skip_frames(abi::Reader& reader, std::uint32_t count, std::int64_t& base) {
   return walk(reader, count, base, [](const Frame&) {});
 }
 
-std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage,
-                                    OnlyRows only) {
+std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage) {
   abi::Reader reader(frames.bytes);
   FrameList list(reader, count);
   if (!list.read(reader, count, frames.base)) return std::nullopt;
-  const Range reach = reach_of(list.frames());
+  const auto [reach, most_bits] = reach_of(list.frames());
   if (!allowed.contains(reach.min)) return std::nullopt;
   const Packed packed = make_room(reach & allowed, count, storage);
-  if (std::ranges::any_of(list.frames(), [&](const Frame& frame) { return frame.bits > packed.width * 8U; }))
-    return std::nullopt;
-  if (only) {
-    bool are_allowed = true;
-    with_type_of(packed.width, [&]<class T>(T) {
-      T* const out = reinterpret_cast<T*>(storage.data());
-      std::fill_n(out, count, 0);
-      for (const Frame* const all = list.frames().data(); const std::uint32_t row : *only) {
-        const std::int64_t value = all[row / kFrameRows][row % kFrameRows];
-        are_allowed &= (reach & allowed).contains(value);
-        out[row] = static_cast<T>(Range{packed.base, value}.spread());
-      }
-    });
-    return are_allowed ? std::optional(packed) : std::nullopt;
-  }
+  if (most_bits > packed.width * 8U) return std::nullopt;
   unpack_frames(list.frames(), packed.base, packed.width, storage.data());
   const bool may_exceed = reach.max >= allowed.max && packed.width < 8;
   if (may_exceed && highest_offset(packed, count) > Range{packed.base, allowed.max}.spread()) return std::nullopt;

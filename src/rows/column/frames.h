@@ -27,8 +27,7 @@ bool get_frames(abi::Reader& reader, std::uint32_t count, std::vector<std::int64
 // Leaves the base of the last frame.
 bool skip_frames(abi::Reader& reader, std::uint32_t count, std::int64_t& base);
 // Stores them at the width that the frames' heads call for. Every value of the result is in `allowed`, which is
-// Range::all() or spans at most 32 bits. Beside `only`, the values are any such.
-std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage,
-                                    OnlyRows only = std::nullopt);
+// Range::all() or spans at most 32 bits.
+std::optional<Packed> unpack_narrow(const Frames& frames, std::uint32_t count, Range allowed, Buffer& storage);
 
 }  // namespace th::rows

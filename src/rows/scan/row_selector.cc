@@ -16,7 +16,7 @@ constexpr std::uint64_t kMostNewerRows = 65'536;
 constexpr std::uint32_t kMostRowsAlwaysWhole = 16'384;
 // After this many pages in a row had a selected row, the filter is unlikely to spare a page.
 constexpr std::uint32_t kFruitfulPagesToReadAhead = 2;
-// To decode one row by itself takes as long as this many by vectors.
+// To list one row and look it up by itself takes as long as looking up this many in turn.
 constexpr std::uint32_t kDecodedAloneOneIn = 10;
 
 bool is_among_newest(std::span<const Segment> newer) {
@@ -140,9 +140,7 @@ Result<Piece> RowSelector::next(std::uint32_t most_rows) {
     }
     const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
     if (selected == 0) continue;
-    if (std::exchange(outputs_due_, false))
-      TH_TRY(load_from_page(0, outputs_, ++fruitful_pages_ > kFruitfulPagesToReadAhead || unfiltered(),
-                            few_rows_of_page(run, selected)));
+    if (std::exchange(outputs_due_, false)) TH_TRY(load_outputs(run, selected));
     return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
   }
   return Piece();
@@ -272,17 +270,21 @@ Result<> RowSelector::enter_page() {
   ++source_;
   if (std::exchange(outputs_due_, true)) fruitful_pages_ = 0;
   runs_.push_back(pages_.next());
-  return load_from_page(outputs_, positions_.size(), true);
+  for (std::size_t at = outputs_; at < positions_.size(); ++at) views_[at] = TH_TRY(pages_.column(positions_[at], true));
+  return {};
 }
 
-Result<> RowSelector::load_from_page(std::size_t begin, std::size_t end, bool ahead, OnlyRows only) {
-  for (std::size_t at = begin; at < end; ++at) views_[at] = TH_TRY(pages_.column(positions_[at], ahead, only));
+// For the first run of a page that has selected rows.
+Result<> RowSelector::load_outputs(Run run, std::uint32_t selected) {
+  const bool ahead = ++fruitful_pages_ > kFruitfulPagesToReadAhead || unfiltered();
+  const auto only = [&] { return few_rows_of_page(run, selected); };
+  for (std::size_t at = 0; at < outputs_; ++at) views_[at] = TH_TRY(pages_.column(positions_[at], ahead, only));
   return {};
 }
 
 // Those that may be selected, if they are few. mask_ is of the page's first run that has any.
 OnlyRows RowSelector::few_rows_of_page(Run run, std::uint32_t selected) {
-  if (!pages_.cuts_pages() || unfiltered() || selected * kDecodedAloneOneIn > run.size()) return std::nullopt;
+  if (unfiltered() || selected * kDecodedAloneOneIn > run.size()) return std::nullopt;
   TH_PROBE("rows_few_decoded");
   few_rows_.clear();
   const auto list = [this](Run some, const Mask& mask) {

@@ -94,7 +94,7 @@ class RowSelector {
   Result<> enter_block(const Segment& segment);
   Result<> enter_whole_columns(const Block& block, std::shared_ptr<CachedBlock> pinned, Run rows, Range window);
   Result<> enter_page();
-  Result<> load_from_page(std::size_t begin, std::size_t end, bool ahead, OnlyRows only = std::nullopt);
+  Result<> load_outputs(Run run, std::uint32_t selected);
   OnlyRows few_rows_of_page(Run run, std::uint32_t selected);
   bool apply_filters(Run run);
 
