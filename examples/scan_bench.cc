@@ -2,7 +2,8 @@
 // merchants over long windows, and scans with a new filter. Each figure is the CPU time of whole orders of
 // examples/risk over four partitions, whose files are in the page cache. The folder is filled by the first run, and
 // serves the next.
-//   scan_bench FOLDER [days=120] [edges,accounts,merchants,scans,steps,blocks,changes] [the service compiled with ids of strings]
+//   scan_bench FOLDER [days=120] [edges,accounts,merchants,scans,steps,blocks,changes] [the service compiled with ids
+//   of strings]
 
 #include <fstream>
 #include <sstream>
@@ -328,7 +329,9 @@ class Bench {
 int main(int count, char** arguments) {  // NOLINT(bugprone-exception-escape)
   const std::vector<std::string> words(arguments + 1, arguments + count);
   if (words.empty()) {
-    fmt::print(stderr, "usage: scan_bench FOLDER [days] [edges,accounts,merchants,scans,steps,blocks,changes] [service with string ids]\n");
+    fmt::print(stderr,
+               "usage: scan_bench FOLDER [days] [edges,accounts,merchants,scans,steps,blocks,changes] [service with "
+               "string ids]\n");
     return 2;
   }
   std::filesystem::create_directories(words[0]);

@@ -26,8 +26,8 @@ class PageWalk {
 
   // Of the current page. With `ahead`, a read takes in the next pages as well. A page that is cut may lack
   // all rows but `only`, which is asked if that would spare work.
-  Result<const ColumnView*> column(std::uint32_t position, bool ahead,
-                                   absl::FunctionRef<OnlyRows()> only = [] { return OnlyRows(); });
+  Result<const ColumnView*> column(
+      std::uint32_t position, bool ahead, absl::FunctionRef<OnlyRows()> only = [] { return OnlyRows(); });
   // Keeps the columns of the current page alive.
   std::shared_ptr<const void> owner() const;
 

@@ -96,7 +96,8 @@ template <class Out>
     if constexpr (sizeof(Out) == 1) {
       const __m256i even = unpacker.sixteen(in, in + 2 * bits);
       const __m256i odd = unpacker.sixteen(in + bits, in + 3 * bits);
-      _mm256_storeu_si256(to, _mm256_add_epi8(_mm256_packus_epi16(even, odd), _mm256_set1_epi8(static_cast<char>(rise))));
+      _mm256_storeu_si256(to,
+                          _mm256_add_epi8(_mm256_packus_epi16(even, odd), _mm256_set1_epi8(static_cast<char>(rise))));
     } else if constexpr (sizeof(Out) == 2) {
       const __m256i rises = _mm256_set1_epi16(static_cast<std::int16_t>(rise));
       _mm256_storeu_si256(to, _mm256_add_epi16(unpacker.sixteen(in, in + bits), rises));

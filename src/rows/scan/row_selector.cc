@@ -31,6 +31,12 @@ bool is_mostly_outside(const Segment& segment, Range window) {
   return segment.rows > kMostRowsAlwaysWhole && (segment.order & window).spread() < segment.order.spread() / 4;
 }
 
+// The pages of a long scan of a large table would leave the cache before another scan came, and to cache a page takes
+// longer than to decode it.
+bool is_read_once(const Layout& layout, const Segment& segment, Range window) {
+  return window.contains(segment.order) && layout.size_bytes > segment.block->cache().capacity_bytes() / 8;
+}
+
 }  // namespace
 
 const BoundFilter* indexed_filter(const Shape& shape, std::span<const BoundFilter> filters) {
@@ -244,7 +250,8 @@ Result<> RowSelector::enter_block(const Segment& segment) {
   dead_ = segment.dead.get();
   if (!is_among_newest(std::span(version_->layout->segments).subspan(segments_due_ + 1)) ||
       is_mostly_outside(segment, window_))
-    return pages_.open(*segment.block, {0, segment.rows}, window_, caching_);
+    return pages_.open(*segment.block, {0, segment.rows}, window_,
+                       is_read_once(*version_->layout, segment, window_) ? Caching::off : caching_);
   return enter_whole_columns(*segment.block, segment.block->pin(), {0, segment.rows}, window_);
 }
 
@@ -270,7 +277,8 @@ Result<> RowSelector::enter_page() {
   ++source_;
   if (std::exchange(outputs_due_, true)) fruitful_pages_ = 0;
   runs_.push_back(pages_.next());
-  for (std::size_t at = outputs_; at < positions_.size(); ++at) views_[at] = TH_TRY(pages_.column(positions_[at], true));
+  for (std::size_t at = outputs_; at < positions_.size(); ++at)
+    views_[at] = TH_TRY(pages_.column(positions_[at], true));
   return {};
 }
 
