@@ -18,6 +18,7 @@ struct Portion {
   Run rows;                      // Not empty.
   Range window = Range::all();   // Only those of them whose order is in it,
   const RowSet* dead = nullptr;  // and that are not among these.
+  bool is_wide = false;          // The block covers much of its table's range.
 
   // What was fetched is in one of these.
   std::shared_ptr<CachedBlock> whole;

@@ -169,6 +169,31 @@ TEST_F(TableTest, CorrectionsDoNotWidenTheSmallerBlocksThatALoadLeftBetweenFullO
   EXPECT_EQ(wide_rows, 50);
 }
 
+TEST_F(TableTest, LateRowsAreSortedIntoTheirBlocks) {
+  for (; next_key < 50 * kBlockRows; ++next_key) {
+    table.add_new(std::array<Value, 2>{next_key, next_key - (next_key % 50 == 0 ? kBlockRows / 3 : 0)});
+    if ((next_key + 1) % kBlockRows == 0) table.seal();
+  }
+  EXPECT_LE(compact(Effort::tidy), next_key * 3 / 2);
+  std::uint64_t spreads = 0;
+  for (const Segment& segment : layout().segments) spreads += segment.order.spread();
+  EXPECT_LT(spreads, layout().orders.spread() * 21 / 20);
+}
+
+TEST_F(TableTest, TheBlocksWithTheMostDeadRowsAreRewrittenOnceTheTableHasTooMany) {
+  for (int blocks = 0; blocks < 10; ++blocks) add_block(kBlockRows);
+  EXPECT_EQ(table.expire(400 - next_key), 399);
+  std::vector<std::int64_t> keys;
+  for (std::int64_t block = 0; block < 9; ++block) {
+    for (std::int64_t row = 0; row < (block == 4 ? 100 : 50); ++row) keys.push_back(block * kBlockRows + row);
+  }
+  EXPECT_EQ(erase(keys), 500);
+  EXPECT_EQ(compact(Effort::tidy), 0);
+  EXPECT_EQ(erase({101, 102, 103, 104, 105, 106, 107, 108, 109, 110, 111, 112, 113}), 13);
+  EXPECT_EQ(compact(Effort::thrifty), 0);
+  EXPECT_EQ(compact(Effort::tidy), kBlockRows - 100);
+}
+
 TEST_F(TableTest, AMergeIsDroppedIfASourceHasGone) {
   add_block(10);
   add_block(10);

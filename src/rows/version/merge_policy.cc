@@ -8,11 +8,13 @@ namespace th::rows {
 namespace {
 
 constexpr std::uint64_t kMergeBytes = 32_MiB;
-constexpr std::size_t kLeastOverlapping = 4;
+constexpr std::size_t kLeastOverlapping = 2;
+constexpr std::uint64_t kOverlappingBytes = 4 * kMergeBytes;
 // With this many at a time, blocks that lie 20 deep are sorted apart in 1.8 rewrites of each row, and with 32 in 1.5.
 constexpr std::size_t kMostOverlapping = 16;
-// Late rows alone make the blocks of the benchmark's busiest partition cover their range 1.3 times.
-constexpr double kLeastDepth = 1.5;
+// Each block over a time is one more edge for a reader. Below this, a rewrite gains too little
+// (journal/one-sorted-run.md).
+constexpr double kLeastDepth = 1.2;
 // By default, the blocks that are too small for a filter.
 constexpr std::uint32_t kSmallOneIn = 16;
 // No larger block is merged with stragglers into a range of more than this many times its own.
@@ -78,7 +80,7 @@ std::vector<Segment> choose_stranded(const Layout& layout, Effort effort, std::u
 }
 
 // An edge of a window cuts every block that lies over it, which after a load out of order are many. This chooses the
-// latest neighbours whose full blocks cover their joint range kLeastDepth times. Sorting them apart takes a third off
+// latest neighbours whose full blocks cover their joint range kLeastDepth times. Sorting them apart takes a sixth off
 // the sum of their spreads, so this comes to an end. `blocks` descend by their last orders.
 std::vector<Segment> choose_overlapping(std::span<const Segment* const> blocks, std::uint32_t block_rows) {
   for (; blocks.size() >= kLeastOverlapping; blocks = blocks.subspan(1)) {
@@ -88,7 +90,7 @@ std::vector<Segment> choose_overlapping(std::span<const Segment* const> blocks, 
     std::size_t worthy = 0;
     for (std::size_t count = 1, full = 0; count <= std::min(blocks.size(), kMostOverlapping); ++count) {
       const Segment& next = *blocks[count - 1];
-      if (!next.order.overlaps(joint) || (bytes += weight_bytes(next)) > kLeastOverlapping * kMergeBytes) break;
+      if (!next.order.overlaps(joint) || (bytes += weight_bytes(next)) > kOverlappingBytes) break;
       joint = joint | next.order;
       if (is_full(next, block_rows)) {
         covered += static_cast<double>(next.order.spread());
@@ -123,6 +125,18 @@ std::vector<Segment> choose_overlapping(const Layout& layout, std::uint32_t bloc
   return {};
 }
 
+// Readers of stored sums keep copies of dead rows, and scan the blocks of those that are too many. Expired rows need
+// no copy.
+const Segment* choose_most_dead(const Layout& layout, std::uint32_t block_rows) {
+  const auto dead_rows = [](const Segment& segment) {
+    return segment.dead ? segment.dead->size() - segment.dead->first_gap() : 0;
+  };
+  std::uint64_t all = 0;
+  for (const Segment& segment : layout.segments) all += dead_rows(segment);
+  return all > tolerated_dead_rows(layout, block_rows) ? &*std::ranges::max_element(layout.segments, {}, dead_rows)
+                                                       : nullptr;
+}
+
 std::uint32_t fewest_blocks(std::span<const Segment> segments, std::uint32_t block_rows) {
   std::uint64_t rows = 0;
   std::uint64_t bytes = 0;
@@ -147,6 +161,13 @@ bool is_full(const Segment& segment, std::uint32_t block_rows) {
   return segment.live_rows() > block_rows / 2 || weight_bytes(segment) > kMergeBytes / 2;
 }
 
+std::uint32_t tolerated_dead_rows(const Layout& layout, std::uint32_t block_rows) {
+  // The block with the most has then lost one row in this many, which bounds what is rewritten for a correction.
+  constexpr std::uint64_t kDeadOneIn = 512;
+  const std::uint64_t rows = std::max<std::uint64_t>(layout.live_rows / kDeadOneIn, block_rows / 2);
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(rows, kMaxBlockRows / 4));
+}
+
 MergePlan plan_one_block(const Layout& layout, std::span<const Segment> sources, std::uint32_t block_rows) {
   return {layout.shape, {sources.begin(), sources.end()}, 1, block_rows / 2 + 1};
 }
@@ -163,6 +184,10 @@ std::optional<MergePlan> choose_merge(const Layout& layout, Effort effort, std::
   for (const Segment& segment : segments) {
     const bool purges = segment.dead && (effort == Effort::purge || segment.live_rows() < segment.rows / 2);
     if (purges) return into_one({&segment, 1});
+  }
+  if (const Segment* worst = effort == Effort::tidy ? choose_most_dead(layout, block_rows) : nullptr) {
+    TH_PROBE("rows_most_dead_rewritten");
+    return into_one({worst, 1});
   }
   if (!layout.shape->order) return std::nullopt;
   if (const auto stranded = choose_stranded(layout, effort, block_rows); !stranded.empty()) return into_one(stranded);

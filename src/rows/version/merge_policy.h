@@ -19,6 +19,9 @@ bool is_small(const Segment& segment, std::uint32_t block_rows);
 // A full block is joined with no other.
 bool is_full(const Segment& segment, std::uint32_t block_rows);
 
+// A table with more dead rows than this, expired ones aside, has its blocks rewritten before the scrub comes by.
+std::uint32_t tolerated_dead_rows(const Layout& layout, std::uint32_t block_rows);
+
 // Rewrites these segments' live rows as one block.
 MergePlan plan_one_block(const Layout& layout, std::span<const Segment> sources, std::uint32_t block_rows);
 // What to merge next; nothing if the table is in good shape. No new block has more than `block_rows` rows.

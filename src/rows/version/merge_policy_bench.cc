@@ -39,7 +39,8 @@ class Trial {
     looks_ = 0;
     for (std::int64_t now = kLoadedRows; now < 2 * kLoadedRows; ++now) {
       add(now - (chance(0.02) ? below(kBlockRows / 2) : 0));
-      if (chance(0.05)) replace(now - std::llround(8 * std::pow(kLoadedRows / 8, static_cast<double>(below(1000)) / 1000)));
+      if (chance(0.05))
+        replace(now - std::llround(8 * std::pow(kLoadedRows / 8, static_cast<double>(below(1000)) / 1000)));
       if (now % (kBlockRows / 256) == 0) compact(Effort::tidy);
       if (now % (4 * kBlockRows) == 0) compact(Effort::purge);
       if (now % 5000 == 0) look();

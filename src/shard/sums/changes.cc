@@ -6,7 +6,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "rows/block/block_reader.h"
-#include "rows/column/scan_spec.h"
+#include "rows/version/merge_policy.h"
 
 namespace th::sums {
 namespace {
@@ -19,12 +19,10 @@ using rows::Segment;
 struct Sizes {
   explicit Sizes(std::uint32_t block_rows)
       : scanned_rows(block_rows / 32),
-        copied_rows(block_rows / 2),
         recent_rows(std::max(block_rows / 512, 2U)),
         expired_rows(std::max(block_rows / 512, 2U)) {}
 
   std::uint32_t scanned_rows;  // 4,096. A block of no more is merged within seconds, and is quick to scan.
-  std::uint32_t copied_rows;   // 65,536 of a table. Compaction keeps it below that.
   std::uint32_t recent_rows;   // 256. So many are copied again for a correction, and a call reads about as many.
   std::uint32_t expired_rows;  // 256. Fewer at the start of a block are copied like any others.
 };
@@ -71,6 +69,8 @@ class DeltaMaker {
   };
 
   Sizes sizes() const { return Sizes(home()->env.limits.block_rows); }
+  // Compaction keeps a table at half of it.
+  std::uint32_t most_copied_rows() const { return 2 * tolerated_dead_rows(layout_, home()->env.limits.block_rows); }
   const std::shared_ptr<const rows::BlockHome>& home() const { return layout_.segments[0].block->home(); }
 
   static const Delta::Source* source_in(const Delta& delta, const Block* block) {
@@ -96,7 +96,7 @@ class DeltaMaker {
 
   Result<> take(const Candidate& candidate) {
     const auto [segment, first_row, dead_rows] = candidate;
-    const bool fits = segment->rows > sizes().scanned_rows && copied_rows_ + dead_rows <= sizes().copied_rows;
+    const bool fits = segment->rows > sizes().scanned_rows && copied_rows_ + dead_rows <= most_copied_rows();
     const bool is_copied = dead_rows == 0 || (fits && TH_TRY(read_new_rows(candidate)));
     if (is_copied) {
       copied_rows_ += dead_rows;

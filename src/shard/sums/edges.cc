@@ -9,6 +9,8 @@ namespace {
 constexpr std::uint64_t kMostFetchedRows = 1 << 20;
 // In such a block a strip would be most of a window.
 constexpr std::uint32_t kMostRowsCutExactly = 8 * rows::kStripRows;
+// A block that covers this much of its table's range is cut by enough windows to be kept decoded.
+constexpr std::uint64_t kWideOneIn = 4;
 // Those of one partition: two edges in each of a few blocks, and the memory table.
 constexpr std::size_t kUsualPortions = 8;
 
@@ -16,6 +18,7 @@ constexpr std::size_t kUsualPortions = 8;
 
 Result<> Edges::enter(const rows::TableVersion& version) {
   const auto& shape = version.layout->shape;
+  wide_spread_ = shape->order ? version.layout->orders.spread() / kWideOneIn : UINT64_MAX;
   if (scan_ && &scan_->shape() == shape.get()) return {};
   // Positions and shared codes are the same in all versions of a table, so any of the scans serves all rows.
   scan_ = TH_TRY(rows::TableScan::bind(input_, shape, 0));
@@ -36,8 +39,9 @@ Result<std::optional<rows::Located>> Edges::locate(const rows::Block& block, row
 
 void Edges::add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead) {
   TH_CHECK(rows.begin <= rows.end && rows.end <= block.summary().rows);
-  if (rows.size() > 0 && window.overlaps(block.summary().order))
-    add(tag, {.block = &block, .rows = rows, .window = window, .dead = dead});
+  const rows::Range orders = block.summary().order;
+  if (rows.size() == 0 || !window.overlaps(orders)) return;
+  add(tag, {.block = &block, .rows = rows, .window = window, .dead = dead, .is_wide = orders.spread() > wide_spread_});
 }
 
 void Edges::add_memory(Tag tag, const rows::TableVersion& version, rows::Range window) {

@@ -58,7 +58,8 @@ class Edges final : public RowSource {
   const ScanSpec& input_;
   rows::Misses& misses_;
   std::unique_ptr<rows::TableScan> scan_;
-  std::vector<Group> groups_;  // By tag.
+  std::vector<Group> groups_;      // By tag.
+  std::uint64_t wide_spread_ = 0;  // In the version that was entered last.
   std::uint64_t listed_rows_ = 0;
   std::uint32_t chunk_rows_ = 0;
   Tag tag_ = 0;
