@@ -1,6 +1,8 @@
 // What a top of the ledger costs 300 hosts, their relays and the coordinator, with sketches and with whole tallies.
 //
-//   ninja -C build top_bench && build/bin/top_bench
+// The latter have the forecast of a call like theirs.
+//
+//   ninja -C build top_bench && build/bin/top_bench [HOSTS_OF_A_RELAY]
 
 #include "base/check.h"
 #include "partial/watch_choice.h"
@@ -11,7 +13,6 @@ namespace {
 
 constexpr std::uint32_t kHosts = 300;
 constexpr std::uint32_t kPartitions = 1200;
-constexpr std::size_t kCell = 20;
 constexpr std::uint64_t kRowsOfAnHour = 4'560'000;
 constexpr int kCalls = 5;
 
@@ -50,7 +51,7 @@ struct Ledger {
   }
 };
 
-void report(const char* way, std::span<const TopCall> calls) {
+void report(const char* way, std::span<const TopCall> calls, std::size_t cell) {
   th::testing::Tree::Costs costs;
   std::size_t rounds = 0;
   for (const TopCall& call : calls) {
@@ -60,10 +61,10 @@ void report(const char* way, std::span<const TopCall> calls) {
   fmt::print(" | {} {:.1f} rounds, {:4} KiB, a relay {:4.0f} us, coordinator {:4.0f} us", way,
              static_cast<double>(rounds) / kCalls,
              (costs.relay_bytes + costs.coordinator_bytes + costs.shuffle_bytes) / kCalls / 1024,
-             costs.relays.count() / kCalls * kCell / kHosts, costs.coordinator.count() / kCalls);
+             costs.relays.count() / kCalls * static_cast<double>(cell) / kHosts, costs.coordinator.count() / kCalls);
 }
 
-void measure(const Ledger& ledger) {
+void measure(const Ledger& ledger, std::size_t cell) {
   std::mt19937_64 random(1);
   const auto layout = ledger.survey(random);
   const WatchList& list = layout->tops()[0].list;
@@ -73,16 +74,17 @@ void measure(const Ledger& ledger) {
                                             {"an hour", kRowsOfAnHour, 1},
                                             {"a year's widths", kRowsOfAnHour, 8760}}) {
     std::array<std::vector<TopCall>, 2> calls;
+    const Bytes forecast = call_top(ledger.function, ledger.draw(random, rows, scale), cell).forecast;
     for (int call = 0; call < kCalls; ++call) {
       std::vector<TopHost> hosts = ledger.draw(random, rows, scale);
-      calls[0].push_back(call_top(ledger.function, hosts, kCell));
+      calls[0].push_back(call_top(ledger.function, hosts, cell, Limits().default_budget, forecast));
       for (TopHost& host : hosts) host.layout = layout;
-      calls[1].push_back(call_top(ledger.function, hosts, kCell));
+      calls[1].push_back(call_top(ledger.function, hosts, cell));
       TH_CHECK(calls[0].back().partial.value() == calls[1].back().partial.value());
     }
     fmt::print("  {:16}", window);
-    report("sketches", calls[1]);
-    report("tallies", calls[0]);
+    report("sketches", calls[1], cell);
+    report("tallies", calls[0], cell);
     fmt::print("\n");
   }
 }
@@ -90,11 +92,12 @@ void measure(const Ledger& ledger) {
 }  // namespace
 }  // namespace th::sums::testing
 
-int main() {
+int main(int count, char** arguments) {
+  const std::size_t cell = count > 1 ? std::stoul(arguments[1]) : 0;
   using th::sums::testing::measure;
   for (const std::uint32_t keep : {20, 100}) {
-    measure({"merchants, Zipf 1.0", {.keep = keep}, {200'000, 1}});
-    measure({"merchants, Zipf 0.8", {.keep = keep}, {200'000, 0.8}});
-    measure({"accounts, Zipf 0.8", {.is_local = true, .keep = keep}, {10'000'000, 0.8}});
+    measure({"merchants, Zipf 1.0", {.keep = keep}, {200'000, 1}}, cell);
+    measure({"merchants, Zipf 0.8", {.keep = keep}, {200'000, 0.8}}, cell);
+    measure({"accounts, Zipf 0.8", {.is_local = true, .keep = keep}, {10'000'000, 0.8}}, cell);
   }
 }

@@ -150,6 +150,7 @@ struct TopHost {
 
 struct TopCall {
   Result<Bytes> partial;
+  Bytes forecast;                          // For the next call.
   std::vector<disclosure::Focus> focuses;  // Of each run of the plan.
   th::testing::Tree::Costs costs;
   std::uint32_t scans = 0;  // Orders that ran on all their rows.
@@ -179,7 +180,9 @@ inline TopCall call_top(const TopFunction& function, std::span<const TopHost> ho
         if (cell != 0 && (behind.size() == cell || &host == &hosts.back()))
           top.push_back(TH_TRY(tree.add_relay(std::exchange(behind, {}))));
       }
-      return TH_TRY(tree.settle(top)).partial;
+      Combiner::Finished finished = TH_TRY(tree.settle(top));
+      call.forecast = std::move(finished.forecast);
+      return std::move(finished.partial);
     };
     call.partial = run();
     call.costs += tree.costs;
