@@ -1,0 +1,109 @@
+"""Tops from stored sums are exact on several hosts, and are proved in one round while their leaders change."""
+
+from __future__ import annotations
+
+import json
+import random
+import time
+from collections import Counter
+from typing import NamedTuple
+
+import pytest
+from conftest import StartCluster
+from harness import RISK_SERVICE, ROOT, Cluster, eventually
+
+START_S = 1_767_225_600
+ROWS, KEYS, K = 120_000, 3000, 5
+LIMITS = {
+    "stored_sums_percent": 100,
+    "block_rows": 2048,
+    "memory_table_rows": 512,
+    "slicing_patience": "2s",  # Audits of the latest rows come as often.
+    "steady_after": "1s",
+}
+
+
+class Row(NamedTuple):
+    second: int
+    account: int
+    merchant: int
+    amount: int
+
+
+def stamp(second: int) -> str:
+    return time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(START_S + second))
+
+
+class Ledger:
+    """One row a second. Accounts and merchants follow Zipf's law."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.random = cluster, random.Random(1)
+        self.rows: list[Row] = []
+        cluster.create_table("activity", json.loads((ROOT / "examples/risk/tables/activity.json").read_text()))
+        cluster.deploy("risk", RISK_SERVICE)
+        self.append(self.draw(ROWS))
+
+    def draw(self, count: int, first_key: int = 0) -> list[Row]:
+        keys, weights = range(first_key, first_key + KEYS), [1 / (rank + 1) for rank in range(KEYS)]
+        pairs = zip(*(self.random.choices(keys, weights, k=count) for _ in range(2)), strict=True)
+        return [Row(len(self.rows) + n, *pair, self.random.randrange(-100, 1000)) for n, pair in enumerate(pairs)]
+
+    def append(self, rows: list[Row]) -> None:
+        lines = ["txn_id,account_id,ts,merchant_id,amount,kind,country,risk_score\n"]
+        lines += [f"{r.second},{r.account},{stamp(r.second)},{r.merchant},{r.amount},purchase,GB,0\n" for r in rows]
+        csv = {"Content-Type": "text/csv"}
+        self.cluster.retrying("POST", "/v1/tables/activity/rows", "".join(lines), headers=csv).ok()
+        self.rows += rows
+
+    def total(self, metric: str) -> float:
+        return sum(self.cluster.metric(metric, node) for node in self.cluster.ids)
+
+    def best(self, key: str, begin: int, end: int) -> list[tuple[int, int]]:
+        sums: Counter[int] = Counter()
+        for row in self.rows[begin:end]:
+            sums[getattr(row, key)] += row.amount
+        return sorted(sums.items(), key=lambda pair: (-pair[1], pair[0]))[:K]
+
+    def ask(self, begin: int, end: int) -> tuple[float, float]:
+        """Checks both tops and one with two measures. Gives how many rows they read, and how many ran again."""
+        before = self.total("shard_rows_total"), self.total("top_reruns_total")
+        for key in ("account", "merchant"):
+            body = {"from": stamp(begin), "to": stamp(end), "k": K}
+            top = self.cluster.retrying("POST", f"/services/risk/top-{key}s", body).ok()["top"]
+            assert [(each[f"{key}_id"], each["sum"]) for each in top] == self.best(key, begin, end)
+        sql = f"""select merchant_id, sum(amount) as spent, count(*) as n from activity
+                  where ts >= '{stamp(begin)}' and ts < '{stamp(end)}' group by 1 order by spent desc limit {K}"""
+        counts = Counter(row.merchant for row in self.rows[begin:end])
+        rows = self.cluster.retrying("POST", "/v1/query", {"sql": sql}).ok()["rows"]
+        assert [tuple(row.values()) for row in rows] == [
+            (*top, counts[top[0]]) for top in self.best("merchant", begin, end)
+        ]
+        return self.total("shard_rows_total") - before[0], self.total("top_reruns_total") - before[1]
+
+    def await_one_round(self, begin: int, end: int) -> None:
+        def is_cheap() -> bool:
+            rows, reruns = self.ask(begin + self.random.randrange(100), end)
+            return rows < (end - begin) / 2 and reruns == 0
+
+        eventually(is_cheap, "tops that stored sums prove")
+
+
+@pytest.mark.parametrize("relay_from_hosts", [400, 2], ids=["direct", "relays"])
+def test_tops_stay_exact_and_become_cheap_again(start_cluster: StartCluster, relay_from_hosts: int) -> None:
+    ledger = Ledger(start_cluster(nodes=4, partitions=8, limits=LIMITS | {"relay_from_hosts": relay_from_hosts}))
+    ledger.await_one_round(1000, ROWS - 1000)
+    for length in (3, 100, 3000, 30_000):
+        begin = ledger.random.randrange(ROWS - length)
+        ledger.ask(begin, begin + length)
+
+    editions = ledger.total("sums_editions_total")
+    ledger.append(ledger.draw(ROWS // 2, first_key=KEYS))
+    ledger.ask(0, len(ledger.rows))
+    ledger.await_one_round(ROWS + 1000, len(ledger.rows))
+    assert ledger.total("sums_editions_total") > editions
+    ledger.await_one_round(1000, ROWS - 1000)
+
+    # No sample can foretell one payment, so its buckets are opened.
+    ledger.append([Row(len(ledger.rows), account=10**6, merchant=10**6, amount=10**8)])
+    assert ledger.ask(1000, len(ledger.rows))[1] > 0
