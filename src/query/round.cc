@@ -29,8 +29,9 @@ Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_p
 // One pass of the planner. It asks for the rows of trees in the same order each time, up to the first that is unknown.
 class Planning final : public Surroundings {
  public:
-  Planning(const Asked& asked, std::span<const Relation> known, std::uint64_t call_bytes)
-      : asked_(asked), known_(known), call_bytes_(call_bytes) {}
+  Planning(const Asked& asked, std::span<const Relation> known, std::span<const std::string> crowded,
+           std::uint64_t call_bytes)
+      : asked_(asked), known_(known), crowded_(crowded), call_bytes_(call_bytes) {}
 
   Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.catalog->level); }
   const Tree& unknown() const { return unknown_; }
@@ -41,6 +42,8 @@ class Planning final : public Surroundings {
 
   std::uint64_t call_bytes() const override { return call_bytes_; }
 
+  bool sends_rows_to(const std::string& table) const override { return contains(crowded_, table); }
+
   const Relation* rows_of(const Tree& tree) override {
     if (given_ < known_.size()) return &known_[given_++];
     if (!unknown_) unknown_ = tree;
@@ -50,6 +53,7 @@ class Planning final : public Surroundings {
  private:
   const Asked& asked_;
   const std::span<const Relation> known_;
+  const std::span<const std::string> crowded_;
   const std::uint64_t call_bytes_;
   std::size_t given_ = 0;
   Tree unknown_;
@@ -58,6 +62,11 @@ class Planning final : public Surroundings {
 bool is_laid_out(const abi::TallyView& tally, const abi::TallyLayout& layout) {
   return tally.header.key_kind == layout.key_kind && (!layout.scalar || tally.size() <= 1) &&
          std::ranges::equal(tally.columns, layout.columns, {}, &abi::ColumnView::header);
+}
+
+bool is_too_much(const Error& error) {
+  return error.code == Code::budget &&
+         contains(std::array<std::string_view, 3>{"keys", "partial_bytes", "memory"}, error.reason);
 }
 
 // About what a pass over a long statement takes. So the cap on CPU also bounds their number.
@@ -72,6 +81,7 @@ struct Round::Progress {
   std::vector<Relation> known;   // The rows of the trees that the planner has asked for.
   std::uint64_t size_bytes = 0;  // Of both.
   std::shared_ptr<MemoryAccount::Lease> lease;
+  std::vector<std::string> crowded;  // Tables whose groups for a join have met a cap.
 
   // Being run: the statement's own, or else one that its planner has asked for.
   Tree tree;
@@ -80,7 +90,7 @@ struct Round::Progress {
 
 Result<std::vector<Heading>> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
   const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog)));
-  return TH_TRY(Planning(*asked, {}, 0).run()).headings;
+  return TH_TRY(Planning(*asked, {}, {}, 0).run()).headings;
 }
 
 Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,
@@ -103,16 +113,31 @@ Result<Step> Round::resume(std::string_view partial, const Allowance& allowance)
   return advance(std::move(progress), work);
 }
 
+bool Round::has_other_plan(const Error& error) const {
+  const auto& stage = std::get<StagePlan>(stage_->plan);
+  return is_too_much(error) && stage.is_joined && progress_->asked->catalog->level >= kPartitionLevel &&
+         !contains(progress_->crowded, stage.rows.table);
+}
+
+Result<Step> Round::take_other_plan(const Allowance& allowance) const {
+  Progress progress = *progress_;
+  progress.crowded.push_back(std::get<StagePlan>(stage_->plan).rows.table);
+  progress.known.clear();
+  progress.tree = nullptr;
+  progress.whole.reset();
+  Work work(allowance);
+  return advance(std::move(progress), work);
+}
+
 Error Round::with_advice(Error error) const {
   const auto& stage = std::get<StagePlan>(stage_->plan);
-  if (error.code != Code::budget || error.reason == "overflow") return error;
-  if (stage.purpose == StagePlan::Purpose::rows) {
+  if (stage.lists_rows && progress_->crowded.empty() && (is_too_much(error) || error.reason == "rows")) {
     error.detail += fmt::format("; for so many rows of {}, give a condition or a LIMIT, or use `tallyhost export`",
                                 stage.rows.table);
-  } else if (error.reason != "cpu" && error.reason != "rows") {
+  } else if (is_too_much(error)) {
     error.detail += fmt::format(
-        "; {} of {} would need a shuffle of rows, which is not supported",
-        stage.purpose == StagePlan::Purpose::join ? "a join on so many values" : "so many groups or distinct values",
+        "; so many groups, distinct values or keys of a join in {} would need a shuffle of rows, which is not "
+        "supported",
         stage.rows.table);
   }
   return error;
@@ -123,7 +148,7 @@ Result<Step> Round::advance(Progress progress, Work& work) {
   while (true) {
     work.hold_only(progress.size_bytes);
     if (!progress.tree) {
-      Planning planning(*progress.asked, progress.known, work.budget().call_bytes);
+      Planning planning(*progress.asked, progress.known, progress.crowded, work.budget().call_bytes);
       QueryPlan plan = TH_TRY(planning.run());
       progress.tree = planning.unknown() ? planning.unknown() : plan.tree;
       if (!planning.unknown()) progress.whole = std::move(plan);

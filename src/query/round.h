@@ -34,6 +34,9 @@ class Round {
   // With the stage's merged partial.
   Result<Step> resume(std::string_view partial, const Allowance& allowance) const;
 
+  // If the groups that a join needs of a table are too many, the join's other side can be sent to the hosts instead.
+  bool has_other_plan(const Error& error) const;
+  Result<Step> take_other_plan(const Allowance& allowance) const;
   // Says what to do about a cap that the stage has met.
   Error with_advice(Error error) const;
 

@@ -110,7 +110,8 @@ class Relations(Questions):
         join, other = self.pick("join", "left join"), self.pick("join", "left join")
         of_shops = (["tier", "cap is null", "coalesce(tier, kind)"], ["cap", "rate", "coalesce(cap, 1)"])
         of_tags = (["sort", "owner", "day"], ["bonus", "tid"])
-        totals = f"(select owner, sum(bonus) bonus, count(*) tid from {tags} group by owner) g"
+        # Beside a sum, which has 38 digits, DuckDB would drop those of a finer decimal.
+        totals = f"(select owner, sum(bonus)::numeric(9, 2) bonus, count(*) tid from {tags} group by owner) g"
         choices = [
             (f"{self.table} {join} {self.pick(shops, shops, narrow)} on {to_shop}", [of_shops]),
             (f"{shops} {join} {self.table} on {to_shop}", [of_shops]),
@@ -159,10 +160,33 @@ class Relations(Questions):
         source = self.pick(f"{self.table} {join} {accounts} on {on}", f"{accounts} {join} {self.table} on {on}")
         source += self.pick("", "", f" {self.pick('join', 'left join')} {self.table}_tags on sort = kind and tid < 9")
         source += self.where(*self.pick_some(["cap > 1", "tier is null", "rate < score", "account % 2 = 0"], 0, 1))
+        if self.draw.random() < 0.3:
+            exists = f"exists (select 1 from {accounts} where {on})"
+            among = f"account in (select sid from {accounts} where {self.shop_condition()})"
+            again = f"exists (select 1 from {self.table} i where i.account = o.account and i.id = o.id + 97)"
+            test = self.pick("", "not ") + self.pick(exists, exists, among, again)
+            return self.pick(
+                self.select(["kind", "count(*)", "sum(price)"], f"{self.table} o{self.where(test)} group by 1"),
+                self.select([f"({test})", "max(id)"], f"{self.table} o{self.where()} group by 1"),
+                f"select id, {test} from {self.table} o{self.where()} order by amount, id limit 20",
+            )
         labels, numbers = ["tier", "cap is null", "coalesce(tier, kind)"], ["cap", "rate", "coalesce(cap, 1)"]
         keys = self.pick_some([*labels, "kind", "flag"])
         measures = self.some(lambda: self.joined_measure(labels, numbers), 3)
         return self.select(keys + measures, source + (f" group by {', '.join(keys)}" if keys else ""))
+
+    def join_with_many_groups(self) -> str:
+        """Hosts would have to send a group for each row."""
+        source, labels, numbers, conditions = self.joined()
+        while not source.startswith(f"{self.table} "):
+            source, labels, numbers, conditions = self.joined()
+        source += self.where(*self.pick_some([*conditions, self.subquery_test()]))
+        keys = self.pick_some([*labels, "kind"])
+        measures = [f"sum(id % ({self.draw.choice(numbers)} + 5000))", self.joined_measure(labels, numbers)]
+        return self.pick(
+            self.select(keys + measures, source + (f" group by {', '.join(keys)}" if keys else "")),
+            self.select([f"max(id % 1000 + {self.subquery_value()} * id)"], self.table + self.where()),
+        )
 
     def subquery_test(self) -> str:
         shops, tags, negation = f"{self.table}_shops", f"{self.table}_tags", self.pick("", "not ")

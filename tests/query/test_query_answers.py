@@ -49,6 +49,19 @@ def test_random_joins_by_a_partition_key_with_many_values(start_cluster: StartCl
 
 
 @SEEDS
+def test_random_joins_whose_groups_are_too_many(start_cluster: StartCluster, seed: int) -> None:
+    cluster = start_cluster(partitions=3, limits={"default_budget.call_bytes": "128KiB", **LIMITS})
+    twins = Twins(cluster, "t", seed, rows=12_000)
+    add_small_tables(twins, seed)
+    assert ask(cluster, "select id, shop from t group by 1, 2").json()["code"] == "budget"
+    relations = Relations(random.Random(seed), twins.table)
+    outcomes = Counter(twins.compare(relations.join_with_many_groups()) for _ in range(60))
+    assert outcomes["rows"] > 30
+    several = "select max(id * (select tid from t_tags where sort = kind) % id) from t"
+    assert "several rows" in ask(cluster, several).json()["detail"]
+
+
+@SEEDS
 def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> None:
     cluster = start_cluster(partitions=4, limits=LIMITS)
     twins = Twins(cluster, "t", seed, rows=20_000)
@@ -106,7 +119,7 @@ def test_only_bounded_partials_move_unless_rows_are_asked_for(start_cluster: Sta
     add_small_tables(twins, seed=1)
     refusal = ask(cluster, "select * from t").json()
     assert (refusal["code"], "tallyhost export" in refusal["detail"]) == ("budget", True)
-    assert ask(cluster, "select count(*) from t a join t b using (id)").json()["detail"].count("a shuffle") == 1
+    assert "a shuffle" in ask(cluster, "select count(*) from t a join t b using (id)").json()["detail"]
     assert len(ask(cluster, "select * from t limit 10").ok()["rows"]) == 10
     for sql in (
         "select * from t order by ts desc, id limit 10",

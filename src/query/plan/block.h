@@ -16,13 +16,14 @@ struct Source {
   std::vector<Term> columns;
   bool is_left = false;  // It is on the right of a LEFT JOIN, whose condition is `on`.
   std::vector<TermId> on;
-  // Its hosts may compute windows, or join another table to it by the partition key, which gives it further columns.
-  // That is done with the rows that pass `before`.
+  // Its hosts may compute windows, joins and lookups, which gives it further columns. That is done with the rows that
+  // pass `before`.
   bool has_windows = false;
-  std::vector<Source> joined;  // One at most.
+  bool has_lookups = false;
+  std::vector<HostJoin> joined;
   std::vector<TermId> before;
 
-  bool is_prepared() const { return has_windows || !joined.empty(); }
+  bool is_prepared() const { return has_windows || has_lookups || !joined.empty(); }
   // Beyond its columns if the input is none of them.
   std::size_t position_of(const Term& input) const { return input.low.low - columns[0].low.low; }
   bool is_stored() const { return table.schema != nullptr; }

@@ -47,8 +47,13 @@ Term Context::numbered(Term term, Input input) {
   return term;
 }
 
-void Context::hand_over(const Term& input, Owner owner) {
-  inputs_[input.low.low].owner = owner;
+void Context::hand_over(TermId input, Owner owner) {
+  inputs_[terms[input].low.low].owner = owner;
+  owners_by_term_.clear();
+}
+
+void Context::merge_owners(Owner from, Owner into) {
+  for (Input& input : inputs_) input.owner = input.owner == from ? into : input.owner;
   owners_by_term_.clear();
 }
 

@@ -31,12 +31,24 @@ struct SortTerm {
   bool operator==(const SortTerm&) const = default;
 };
 
+// A join that hosts do row by row.
+struct HostJoin {
+  JoinKind kind = JoinKind::inner;
+  Flow rows;  // They are run first and sent, unless they are of a `table`, of which each host reads its partitions.
+  std::vector<TermId> on;
+  std::string table;
+  std::vector<abi::ColumnUse> columns;
+  std::vector<abi::Filter> filters;
+  Owner outer = 0;  // For a lookup: the table to whose partition key it is tied.
+};
+
 // A subquery that is joined to whichever rows need its value.
 struct Lookup {
   JoinKind kind = JoinKind::first;
   Flow rows;
   std::vector<TermId> on;
-  TermId result = 0;  // Of a joined row.
+  TermId result = 0;                         // Of a joined row.
+  std::shared_ptr<const HostJoin> on_hosts;  // Another way, whose last column is the result. Or null.
 };
 
 struct WindowTerm {
@@ -45,6 +57,7 @@ struct WindowTerm {
   std::vector<SortTerm> sorts;
   WindowPlan::Call call;  // But for its column.
   std::optional<TermId> value;
+  Owner host = 0;  // The table whose hosts compute it, if any.
 
   bool operator==(const WindowTerm&) const = default;
 };
@@ -69,6 +82,8 @@ class Surroundings {
   virtual Result<Table> find_table(const TableName& name) const = 0;
   // What one stage may send.
   virtual std::uint64_t call_bytes() const = 0;
+  // Whether the groups that a join needs of this table have proved too many.
+  virtual bool sends_rows_to(const std::string& table) const = 0;
   // The tree's rows, for a plan that goes by them. Null if they are not known yet. The plan is then made as if there
   // were none, which describes the statement, and must be made again before it is run.
   virtual const Relation* rows_of(const Tree& tree) = 0;
@@ -81,7 +96,8 @@ class Context {
     Owner owner = 0;
     const Column* stored = nullptr;  // If it is read from a table.
     const Column* origin = nullptr;  // If it has only values of that column.
-    int bits = 128;                  // That its values fit, if they are integers.
+    bool is_partition_key = false;
+    int bits = 128;  // That its values fit, if they are integers.
   };
 
   Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level)
@@ -95,7 +111,9 @@ class Context {
   // One that only planning uses.
   Result<TermId> add_column(Type type) { return add_input({Op::input, type, /*nullable=*/true}, {}); }
   // From now on it counts as a column of that owner.
-  void hand_over(const Term& input, Owner owner);
+  void hand_over(TermId input, Owner owner);
+  // The same for all inputs of an owner.
+  void merge_owners(Owner from, Owner into);
 
   // Empty, unless the term is an input or an aggregate.
   Input input_of(TermId id) const;

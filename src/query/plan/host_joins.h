@@ -2,12 +2,20 @@
 
 #include "query/plan/block.h"
 
+// Joins that hosts do row by row, where groups by the join's key would be too many to send. The block's table then has
+// the others' columns as its own. That is a scan each time, while those groups may come from stored sums.
 namespace th::query {
 
-// Rows with equal partition keys lie in one partition. So if the block joins two tables by those, and they have too
-// many keys to send, it makes one source of both, whose hosts join them partition by partition.
-//
-// That is a scan each time, where groups by the key may come from stored sums. So the rows are counted first.
-Result<> move_join_to_hosts(Context& context, Block& block);
+// With other tables or with subqueries.
+bool has_joins(const Context& context, const Block& block);
+
+// Rows with equal partition keys lie in one partition, so a join or a subquery by those keys stays there. Any other
+// needs the small side sent to every host, which is done only for the tables that Surroundings::sends_rows_to() names.
+Result<> move_joins_to_hosts(Context& context, Block& block);
+
+// For a subquery over one table, whose rows match if they pass `conditions`. Nothing unless those tie its partition key
+// to an outer one, and too many of its rows pass the rest.
+Result<std::shared_ptr<const HostJoin>> match_on_hosts(Context& context, const Source& source,
+                                                       std::span<const TermId> conditions);
 
 }  // namespace th::query

@@ -3,6 +3,7 @@
 #include "base/contains.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/plan/host_joins.h"
 #include "query/plan/planner.h"
 
 namespace th::query {
@@ -38,8 +39,7 @@ bool is_within(Owners some, Owners all) { return (some & ~all).none(); }
 Result<Joins> Joins::make(Context& context, Block& block) {
   Joins joins(context, block);
   for (Source& source : block.sources) {
-    Side& side =
-        joins.sides_.emplace_back(Scan{.source = &source, .lists_rows = !block.is_grouped, .is_joined = true}, &source);
+    Side& side = joins.sides_.emplace_back(Scan{.source = &source, .lists_rows = !block.is_grouped}, &source);
     joins.all_sides_.set(source.owner);
     if (!source.is_stored()) continue;
     side.count = TH_TRY(context.add_column(Type()));
@@ -47,6 +47,7 @@ Result<Joins> Joins::make(Context& context, Block& block) {
   }
   joins.place_conditions();
   joins.find_primary_keys();
+  for (Side& side : joins.sides_) side.scan.is_joined = !side.source->is_left && has_joins(context, block);
   return joins;
 }
 

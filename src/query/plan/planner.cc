@@ -164,7 +164,7 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
 
 Result<Flow> plan_block(Context& context, Block block) {
   move_conditions_of_keys(context, block);
-  TH_TRY(move_join_to_hosts(context, block));
+  TH_TRY(move_joins_to_hosts(context, block));
   Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
   const std::vector<TermId> outputs = block.output_terms();
   if (block.has_windows) {

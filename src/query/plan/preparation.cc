@@ -1,79 +1,100 @@
 #include "query/plan/preparation.h"
 
+#include "base/codec.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/run/sent_rows.h"
 
 namespace th::query {
 namespace {
 
-// Its partition key comes first.
-Result<std::vector<TermId>> columns_of(Context& context, const Source& source, std::span<const TermId> used) {
-  std::vector<TermId> columns{TH_TRY(column_of(context, source, source.table.schema->partition_by))};
+// A plan's arguments go to every host. This is the room that a query has for them.
+constexpr std::size_t kMostSentBytes = 4_MiB;
+
+// Its partition key comes first. The leaf is never run.
+Result<Flow> read_table(Context& context, const Source& source, std::vector<TermId> used, std::optional<TermId> where,
+                        std::vector<abi::ColumnUse>& columns) {
+  Flow flow{make_tree(Relation()), {TH_TRY(column_of(context, source, source.table.schema->partition_by))}};
+  if (where) used.push_back(*where);
   context.walk(used, [&](TermId id) {
     const Term& term = context.terms[id];
-    if (term.op == Op::input && source.position_of(term) < source.columns.size() && id != columns[0])
-      columns.push_back(id);
-    return term.op != Op::input;
+    if (term.op == Op::input && source.position_of(term) < source.columns.size() && id != flow.columns[0])
+      flow.columns.push_back(id);
+    return true;
   });
-  return columns;
+  for (const TermId id : flow.columns) columns.push_back(use_of(*context.input_of(id).stored));
+  if (where) TH_TRY(filter(context, flow, {&*where, 1}));
+  return flow;
 }
 
-ComputePlan first_step(const Context& context, const Source& source, std::optional<TermId> where,
-                       std::span<const TermId> outputs, RowPlan& rows) {
-  ComputePlan plan;
-  std::map<TermId, TermId> copied;
-  for (const TermId output : outputs) plan.outputs.push_back(context.terms.copy(output, plan.terms, copied));
-  if (where) plan.where = context.terms.copy(*where, plan.terms, copied);
-  std::ranges::move(number_columns(source, plan.terms), std::back_inserter(rows.columns));
-  return plan;
+// From the leaf up, along the first inputs.
+std::vector<const Node*> spine_of(const Tree& tree) {
+  std::vector<const Node*> nodes{tree.get()};
+  while (!nodes.back()->inputs.empty()) nodes.push_back(nodes.back()->inputs[0].get());
+  std::ranges::reverse(nodes);
+  return nodes;
 }
 
-Result<std::vector<TermId>> plan_with_windows(Context& context, const Scan& scan, std::optional<TermId> where,
-                                              StagePlan& stage, RowPlan::ByPartition& by_partition) {
-  std::vector<TermId> columns = TH_TRY(columns_of(context, *scan.source, scan.row_terms()));
-  const std::size_t plain = columns.size();
-  const Windows planned = plan_windows(context, windows_in(context, scan), columns);
-  by_partition.before = first_step(context, *scan.source, where, columns, stage.rows);
-  by_partition.windows = planned.plans;
-  std::ranges::fill(std::span(columns).subspan(plain), kNoTerm);
-  std::ranges::copy(planned.results, std::back_inserter(columns));
-  return columns;
-}
-
-Result<std::vector<TermId>> plan_with_join(Context& context, const Scan& scan, std::optional<TermId> where,
-                                           StagePlan& stage, RowPlan::ByPartition& by_partition) {
-  const Source& other = scan.source->joined[0];
-  std::vector<TermId> used = scan.row_terms();
-  std::ranges::copy(other.on, std::back_inserter(used));
-  const Tree none = make_tree(Relation());
-  const Flow left{none, TH_TRY(columns_of(context, *scan.source, used))};
-  const Flow right{none, TH_TRY(columns_of(context, other, used))};
-  const JoinKind kind = other.is_left ? JoinKind::left : JoinKind::inner;
-  PlannedJoin planned = TH_TRY(plan_join(context, kind, left, right, other.on));
-  by_partition.before = first_step(context, *scan.source, where, planned.left, stage.rows);
-  const std::size_t own = stage.rows.columns.size();
-  const std::optional<TermId> rest = TH_TRY(push_filters(context, other.before, *other.table.schema, stage.plan));
-  ComputePlan before = first_step(context, other, rest, planned.right, stage.rows);
-  by_partition.joined = {other.table.name, static_cast<std::uint32_t>(own), std::move(before), std::move(planned.plan)};
-  return std::move(planned.columns);
+Result<RowPlan::Joined> join_step(Context& context, const Node& join, const Node* second_leaf) {
+  RowPlan::Joined step{std::get<JoinPlan>(join.plan)};
+  const std::vector<const Node*> right = spine_of(join.inputs[1]);
+  if (right[0] == second_leaf) {
+    for (const Node* const node : std::span(right).subspan(1)) step.before.push_back(std::get<ComputePlan>(node->plan));
+    return step;
+  }
+  const Relation* const rows = context.surroundings.rows_of(join.inputs[1]);
+  step.sent = rows != nullptr ? TH_TRY(to_sent(*rows)) : SentRows();
+  return step;
 }
 
 }  // namespace
 
 Result<std::vector<TermId>> plan_preparation(Context& context, const Scan& scan, std::optional<TermId> where,
                                              StagePlan& stage, RowPlan::ByPartition& by_partition) {
-  return (scan.source->has_windows ? plan_with_windows : plan_with_join)(context, scan, where, stage, by_partition);
+  std::vector<TermId> used = scan.row_terms();
+  for (const HostJoin& each : scan.source->joined) std::ranges::copy(each.on, std::back_inserter(used));
+  Flow flow = TH_TRY(read_table(context, *scan.source, used, where, stage.rows.columns));
+  TH_TRY(attach(context, flow, windows_in(context, *scan.source, used)));
+  const Node* second_leaf = nullptr;
+  for (const HostJoin& each : scan.source->joined) {
+    flow = TH_TRY(join(context, each.kind, std::move(flow), each.rows, each.on));
+    if (each.table.empty()) continue;
+    second_leaf = spine_of(each.rows.tree)[0];
+    by_partition.second_table = each.table;
+    by_partition.second_column = stage.rows.columns.size();
+    std::ranges::copy(each.columns, std::back_inserter(stage.rows.columns));
+    stage.plan.filters.push_back(each.filters);
+  }
+  std::vector<TermId> inputs;
+  context.walk(scan.row_terms(), [&](TermId id) {
+    if (context.terms[id].op == Op::input) inputs.push_back(id);
+    return context.terms[id].op != Op::input;
+  });
+  flow = TH_TRY(project(context, std::move(flow), inputs));
+  for (const Node* const node : spine_of(flow.tree)) {
+    if (const auto* const plan = std::get_if<ComputePlan>(&node->plan)) by_partition.steps.emplace_back(*plan);
+    if (const auto* const plan = std::get_if<WindowPlan>(&node->plan)) by_partition.steps.emplace_back(*plan);
+    if (node->inputs.size() == 2) by_partition.steps.emplace_back(TH_TRY(join_step(context, *node, second_leaf)));
+  }
+  if (encode(by_partition.steps).size() > kMostSentBytes) {
+    return fail(
+        Code::budget, "plan_bytes",
+        "both sides of a join of {} are too large to send, so it would need a shuffle of rows, which is not supported",
+        stage.rows.table);
+  }
+  return inputs;
 }
 
-std::vector<abi::ColumnUse> number_columns(const Source& source, std::vector<Term>& terms) {
-  std::vector<abi::ColumnUse> columns;
-  for (Term& term : terms) {
-    if (term.op != Op::input) continue;
-    const Column& column = source.table.schema->columns[source.position_of(term)];
-    term.low.low = std::ssize(columns);
-    columns.push_back({column.name, column.type, column.scale, column.nullable});
-  }
-  return columns;
+Result<HostJoin> second_table(Context& context, const Source& source, std::span<const TermId> where,
+                              std::span<const TermId> used) {
+  HostJoin join{.table = source.table.name};
+  abi::Plan plan{.filters = {{}}};  // Only the first input has keys.
+  const std::optional<TermId> rest = TH_TRY(push_filters(context, where, *source.table.schema, plan));
+  join.filters = std::move(plan.filters.back());
+  join.rows = TH_TRY(read_table(context, source, {used.begin(), used.end()}, rest, join.columns));
+  return join;
 }
+
+abi::ColumnUse use_of(const Column& column) { return {column.name, column.type, column.scale, column.nullable}; }
 
 }  // namespace th::query

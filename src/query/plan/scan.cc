@@ -19,9 +19,8 @@ class ScanPlanner {
   ScanPlanner(Context& context, Scan scan)
       : context_(context), terms_(context.terms), scan_(std::move(scan)), source_(*scan_.source) {
     rows_.table = source_.table.name;
-    stage_.purpose = scan_.lists_rows  ? StagePlan::Purpose::rows
-                     : scan_.is_joined ? StagePlan::Purpose::join
-                                       : StagePlan::Purpose::groups;
+    stage_.lists_rows = scan_.lists_rows;
+    stage_.is_joined = scan_.is_joined;
   }
 
   Result<Flow> run() && {
@@ -41,7 +40,7 @@ class ScanPlanner {
     // Partials that have a key for each row are not worth keeping.
     by_partition_.is_set = by_partition_ != RowPlan::ByPartition() || (scan_.lists_rows && !ordering);
     if (ordering) rank(*std::move(ordering));
-    if (!source_.is_prepared()) rows_.columns = number_columns(source_, rows_.terms);
+    if (!source_.is_prepared()) number_columns();
     return finish();
   }
 
@@ -117,6 +116,15 @@ class ScanPlanner {
     plan.orderings.push_back(std::move(ordering));
   }
 
+  void number_columns() {
+    for (Term& term : rows_.terms) {
+      if (term.op != Op::input) continue;
+      const Column& column = source_.table.schema->columns[source_.position_of(term)];
+      term.low.low = std::ssize(rows_.columns);
+      rows_.columns.push_back(use_of(column));
+    }
+  }
+
   Flow finish() {
     std::vector<TermId> columns = scan_.keys;
     for (const std::uint32_t key : by_partition_.descending) columns[key] = kNoTerm;
@@ -142,7 +150,9 @@ class ScanPlanner {
 }  // namespace
 
 Result<Flow> plan_scan(Context& context, Scan scan) {
-  if (!scan.source->has_windows || !windows_in(context, scan).empty())
+  const Source& source = *scan.source;
+  if (!source.has_windows || source.has_lookups || !source.joined.empty() ||
+      !windows_in(context, source, scan.row_terms()).empty())
     return ScanPlanner(context, std::move(scan)).run();
   Source plain = *scan.source;
   plain.has_windows = false;
@@ -151,11 +161,12 @@ Result<Flow> plan_scan(Context& context, Scan scan) {
   return ScanPlanner(context, std::move(scan)).run();
 }
 
-std::vector<TermId> windows_in(const Context& context, const Scan& scan) {
+std::vector<TermId> windows_in(const Context& context, const Source& source, std::span<const TermId> used) {
   std::vector<TermId> windows;
-  context.walk(scan.row_terms(), [&](TermId id) {
-    if (context.windows.contains(id)) windows.push_back(id);
-    return context.terms[id].op != Op::input;
+  context.walk(used, [&](TermId id) {
+    const auto window = context.windows.find(id);
+    if (window != context.windows.end() && window->second.host == source.owner) windows.push_back(id);
+    return true;
   });
   return windows;
 }

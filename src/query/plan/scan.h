@@ -43,8 +43,8 @@ struct Scan {
 // A stage whose columns have the keys and the aggregates' results.
 Result<Flow> plan_scan(Context& context, Scan scan);
 
-// Those that its hosts must compute.
-std::vector<TermId> windows_in(const Context& context, const Scan& scan);
+// Those that the terms rest on, and that the source's hosts compute.
+std::vector<TermId> windows_in(const Context& context, const Source& source, std::span<const TermId> used);
 
 // Of a source that is stored.
 Result<TermId> column_of(Context& context, const Source& source, ColumnId column);

@@ -65,7 +65,10 @@ class SourceBinder {
     }
     for (const Column& column : table.schema->columns) {
       add_column(names, column.name, type_of(column.type, column.scale), column.nullable,
-                 {.stored = &column, .origin = &column, .bits = column.type == ColumnType::int32 ? 32 : 64});
+                 {.stored = &column,
+                  .origin = &column,
+                  .is_partition_key = column.id == table.schema->partition_by,
+                  .bits = column.type == ColumnType::int32 ? 32 : 64});
     }
     return names;
   }

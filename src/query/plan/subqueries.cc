@@ -3,6 +3,7 @@
 #include "base/contains.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/plan/host_joins.h"
 #include "query/plan/planner.h"
 #include "query/run/join.h"
 #include "query/sql/refusal.h"
@@ -139,6 +140,8 @@ class Subquery {
     if (!block_.is_grouped && !block_.has_windows && !block_.is_limited()) {
       columns.empty() ? void(block_.limit = 1) : void(block_.is_grouped = true);
       block_.keys = columns;
+      const auto is_own = [this](TermId id) { return context_.rests_within(id, only(block_.sources[0].owner)); };
+      is_plain_ = block_.sources.size() == 1 && std::ranges::all_of(both(block_.where, columns), is_own);
     }
     return plan_with(columns);
   }
@@ -161,12 +164,15 @@ class Subquery {
     }
     Flow rows = rows_;
     TH_TRY(filter(context_, rows, inner));
-    outer.push_back(TH_TRY(match(std::move(rows), mixed)));
+    std::shared_ptr<const HostJoin> on_hosts;
+    if (is_plain_)
+      on_hosts = TH_TRY(match_on_hosts(context_, block_.sources[0], both(both(block_.where, inner), mixed)));
+    outer.push_back(TH_TRY(match(std::move(rows), mixed, std::move(on_hosts))));
     const TermId all = TH_TRY(all_of(terms_, outer)).value_or(0);
     return terms_.coalesce(all, TH_TRY(truth(false)));
   }
 
-  Result<TermId> match(Flow rows, const TermIds& on) {
+  Result<TermId> match(Flow rows, const TermIds& on, std::shared_ptr<const HostJoin> on_hosts) {
     if (on.empty()) {
       push(rows, SortPlan{.limit = 1});
       const Relation* const first = context_.surroundings.rows_of(rows.tree);
@@ -174,12 +180,12 @@ class Subquery {
     }
     auto sides = on.size() == 1 ? sides_of_equality(terms_, on[0]) : std::nullopt;
     if (sides && !is_outer(sides->first)) std::swap(sides->first, sides->second);
-    if (sides && is_outer(sides->first) && is_inner(sides->second)) {
+    if (!on_hosts && sides && is_outer(sides->first) && is_inner(sides->second)) {
       if (const auto list = TH_TRY(as_list(context_, sides->first, rows, sides->second, kMostListedValues)))
         return *list;
     }
     const TermId matched = TH_TRY(mark(rows));
-    return add_lookup({JoinKind::first, std::move(rows), on, matched}, on);
+    return add_lookup({JoinKind::first, std::move(rows), on, matched, std::move(on_hosts)}, on);
   }
 
   // Adds a column that is true, and so null where a join has found no row.
@@ -222,6 +228,7 @@ class Subquery {
   const Owners inner_;
   TermIds on_;  // The conditions that name outer columns.
   Flow rows_;
+  bool is_plain_ = false;  // Its rows are those of one source that pass its WHERE, and it has no lookup.
 };
 
 }  // namespace

@@ -164,10 +164,7 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
       source.has_windows)
     return;
   const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
-  const auto is_partition_key = [&](TermId id) {
-    const Column* const column = context.input_of(id).stored;
-    return column != nullptr && column->id == source.table.schema->partition_by;
-  };
+  const auto is_partition_key = [&](TermId id) { return context.input_of(id).is_partition_key; };
   std::vector<TermId> moved;
   for (const auto& [id, window] : context.windows) {
     if (window.select != select) continue;
@@ -177,7 +174,10 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
     moved.push_back(id);
   }
   if (!std::ranges::all_of(block.where, is_own)) return;
-  for (const TermId id : moved) context.hand_over(context.terms[id], source.owner);
+  for (const TermId id : moved) {
+    context.hand_over(id, source.owner);
+    context.windows.at(id).host = source.owner;
+  }
   source.has_windows = true;
   source.before = std::exchange(block.where, {});
   block.has_windows = false;

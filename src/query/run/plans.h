@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
+#include <variant>
 
 #include "base/level.h"
 #include "query/run/term.h"
@@ -90,6 +92,23 @@ struct JoinPlan {
   bool operator==(const JoinPlan&) const = default;
 };
 
+// A small relation within a plan.
+struct SentRows {
+  struct Column {
+    Type type;
+    std::vector<std::int64_t> cells;  // Those of texts are places in `texts`.
+    std::vector<std::uint32_t> nulls;
+    std::vector<std::string> texts;
+
+    bool operator==(const Column&) const = default;
+  };
+
+  std::uint32_t rows = 0;
+  std::vector<Column> columns;
+
+  bool operator==(const SentRows&) const = default;
+};
+
 // What hosts do with each row: a `row` function as data. It is the job's arguments, so it is stored with the recipes of
 // slices. It has no filter that a scan applies, so queries that differ only in those share their slices.
 struct RowPlan {
@@ -108,12 +127,11 @@ struct RowPlan {
     std::vector<Measure> measures;
   };
 
-  // A second table, whose rows of each partition are joined to the first's.
+  // A join with rows that are sent, or else with the same partition's rows of the second table, after `before`.
   struct Joined {
-    std::string table;
-    std::uint32_t first_column = 0;  // From there on, `columns` are its own.
-    ComputePlan before;
     JoinPlan join;
+    std::optional<SentRows> sent;
+    std::vector<ComputePlan> before;
 
     bool operator==(const Joined&) const = default;
   };
@@ -123,13 +141,15 @@ struct RowPlan {
     std::vector<std::uint32_t> counted_once;  // Measures that count the distinct values of the partition key.
     std::uint32_t best_rows = 0;              // If set, only so many rows matter: the highest in the first measure.
     std::vector<std::uint32_t> descending;    // Keys that are texts and sort the other way. They cannot be read back.
-    // With either `windows` or `joined`, the rows go through `before` and then that, and what comes out are the inputs
-    // of the terms. For windows they come key by key, and the partition key is the first column.
-    ComputePlan before;
-    std::vector<WindowPlan> windows;
-    std::optional<Joined> joined;
+    // The rows go through these, and what comes out are the inputs of the terms.
+    std::vector<std::variant<ComputePlan, WindowPlan, Joined>> steps;
+    std::string second_table;
+    std::uint32_t second_column = 0;  // From there on, `columns` are that table's.
 
-    bool prepares_rows() const { return !windows.empty() || joined; }
+    // Then the rows come key by key, and the partition key is the first column.
+    bool has_windows() const {
+      return std::ranges::any_of(steps, [](const auto& step) { return std::holds_alternative<WindowPlan>(step); });
+    }
     bool operator==(const ByPartition&) const = default;
   };
 

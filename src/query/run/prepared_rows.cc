@@ -1,7 +1,10 @@
 #include "query/run/prepared_rows.h"
 
+#include <map>
+
 #include "query/run/compute.h"
 #include "query/run/join.h"
+#include "query/run/sent_rows.h"
 #include "query/run/window.h"
 
 namespace th::query {
@@ -151,8 +154,8 @@ class PreparedRows final : public ColumnSource {
     work_.meter().restart_cpu_limit();
     rows_.open_partition();
     joined_rows_.open_partition();
-    table_.reset();
-    table_bytes_ = 0;
+    second_.reset();
+    second_bytes_ = 0;
     return source_.next_partition();
   }
 
@@ -172,22 +175,28 @@ class PreparedRows final : public ColumnSource {
   Result<> run_batch() {
     batch_ = {};
     given_ = 0;
-    work_.hold_only(table_bytes_);
-    batch_ = TH_TRY(compute(plan_.before, TH_TRY(rows_.read(plan_.joined ? Cut::anywhere : Cut::between_keys)), work_));
-    if (batch_.rows == 0) return {};
-    if (plan_.joined) TH_TRY(join(*plan_.joined));
-    for (const WindowPlan& window : plan_.windows) batch_ = TH_TRY(add_windows(window, std::move(batch_), work_));
+    work_.hold_only(sent_bytes_ + second_bytes_);
+    batch_ = TH_TRY(rows_.read(plan_.has_windows() ? Cut::between_keys : Cut::anywhere));
+    for (const auto& step : plan_.steps) {
+      if (batch_.rows == 0) break;
+      batch_ = TH_TRY(std::visit([this](const auto& plan) { return run(plan); }, step));
+    }
     return {};
   }
 
-  Result<> join(const RowPlan::Joined& joined) {
-    if (!table_) {
-      Relation right = TH_TRY(compute(joined.before, TH_TRY(joined_rows_.read(Cut::never)), work_));
-      table_.emplace(TH_TRY(JoinTable::make(joined.join, std::move(right), work_)));
-      table_bytes_ = work_.held_bytes();
+  Result<Relation> run(const ComputePlan& plan) { return compute(plan, batch_, work_); }
+  Result<Relation> run(const WindowPlan& plan) { return add_windows(plan, batch_, work_); }
+
+  Result<Relation> run(const RowPlan::Joined& plan) {
+    std::optional<JoinTable>& table = plan.sent ? sent_[&plan] : second_;
+    if (!table) {
+      const std::uint64_t held_bytes = work_.held_bytes();
+      Relation right = TH_TRY(plan.sent ? from_sent(*plan.sent, work_) : joined_rows_.read(Cut::never));
+      for (const ComputePlan& step : plan.before) right = TH_TRY(compute(step, right, work_));
+      table.emplace(TH_TRY(JoinTable::make(plan.join, std::move(right), work_)));
+      (plan.sent ? sent_bytes_ : second_bytes_) += work_.held_bytes() - held_bytes;
     }
-    batch_ = TH_TRY(table_->join(batch_, work_));
-    return {};
+    return table->join(batch_, work_);
   }
 
   const RowPlan::ByPartition& plan_;
@@ -195,8 +204,10 @@ class PreparedRows final : public ColumnSource {
   Work work_;
   InputReader rows_;
   InputReader joined_rows_;
-  std::optional<JoinTable> table_;  // Of the current partition.
-  std::uint64_t table_bytes_ = 0;
+  std::map<const RowPlan::Joined*, std::optional<JoinTable>> sent_;
+  std::uint64_t sent_bytes_ = 0;
+  std::optional<JoinTable> second_;  // Of the current partition.
+  std::uint64_t second_bytes_ = 0;
   Relation batch_;
   Row given_ = 0;
   std::vector<ChunkColumn> out_;
@@ -208,44 +219,61 @@ std::vector<Type> types_of(std::span<const abi::ColumnUse> columns) {
   return types;
 }
 
-std::optional<std::vector<Type>> output_types(const ComputePlan& plan, std::span<const abi::ColumnUse> columns) {
-  const auto is_term = [&](TermId id) { return id < plan.terms.size(); };
-  if (columns.empty() || !are_sound(plan.terms, types_of(columns)) || !is_term(plan.where.value_or(0)) ||
-      !std::ranges::all_of(plan.outputs, is_term) || plan.outputs.size() > kMostTerms)
-    return std::nullopt;
+// Follows the types of the columns through the steps. Each gives false if it is not sound.
+struct TypeCheck {
+  bool operator()(const ComputePlan& plan) {
+    const auto is_term = [&](TermId id) { return id < plan.terms.size(); };
+    if (!are_sound(plan.terms, types) || (plan.where && !is_term(*plan.where)) ||
+        !std::ranges::all_of(plan.outputs, is_term))
+      return false;
+    types.clear();
+    for (const TermId output : plan.outputs) types.push_back(plan.terms[output].type);
+    return true;
+  }
+
+  bool operator()(const WindowPlan& plan) {
+    const std::size_t columns = types.size();
+    for (const WindowPlan::Call& call : plan.calls) {
+      const std::optional<Type> type = result_type(plan, call, std::span(types).first(columns));
+      if (!type) return false;
+      types.push_back(*type);
+    }
+    return !plan.calls.empty();
+  }
+
+  bool operator()(const RowPlan::Joined& plan) {
+    TypeCheck right;
+    if (plan.sent) {
+      std::ranges::transform(plan.sent->columns, std::back_inserter(right.types), &SentRows::Column::type);
+    } else {
+      right.types = std::exchange(second, {});
+    }
+    if ((plan.sent ? !is_sound(*plan.sent) : right.types.empty()) ||
+        !std::ranges::all_of(plan.before, std::ref(right)) || !is_sound(plan.join, types, right.types))
+      return false;
+    types.insert(types.end(), right.types.begin(), right.types.end());
+    return true;
+  }
+
   std::vector<Type> types;
-  for (const TermId output : plan.outputs) types.push_back(plan.terms[output].type);
-  return types;
-}
+  std::vector<Type> second;  // Until it is joined.
+};
 
 }  // namespace
 
 std::span<const abi::ColumnUse> columns_of_input(const RowPlan& plan, std::uint32_t input) {
-  const std::optional<RowPlan::Joined>& joined = plan.by_partition->joined;
-  const std::size_t own = std::min(joined ? joined->first_column : SIZE_MAX, plan.columns.size());
+  const RowPlan::ByPartition& steps = *plan.by_partition;
+  const std::size_t own = std::min(steps.second_table.empty() ? SIZE_MAX : steps.second_column, plan.columns.size());
   return input == 0 ? std::span(plan.columns).first(own) : std::span(plan.columns).subspan(own);
 }
 
 std::optional<std::vector<Type>> input_types(const RowPlan& plan) {
-  if (!plan.by_partition->prepares_rows()) return types_of(plan.columns);
-  std::optional<std::vector<Type>> left = output_types(plan.by_partition->before, columns_of_input(plan, 0));
-  if (!left) return std::nullopt;
-  std::vector<Type> types = *std::move(left);
-  if (const std::optional<RowPlan::Joined>& joined = plan.by_partition->joined) {
-    const std::optional<std::vector<Type>> right = output_types(joined->before, columns_of_input(plan, 1));
-    if (!right || !is_sound(joined->join, types, *right)) return std::nullopt;
-    types.insert(types.end(), right->begin(), right->end());
+  TypeCheck check{types_of(columns_of_input(plan, 0)), types_of(columns_of_input(plan, 1))};
+  if (check.types.empty() && !plan.by_partition->steps.empty()) return std::nullopt;
+  for (const auto& step : plan.by_partition->steps) {
+    if (!std::visit(std::ref(check), step) || check.types.size() > 2 * kMostTerms) return std::nullopt;
   }
-  for (const WindowPlan& window : plan.by_partition->windows) {
-    const std::size_t columns = types.size();
-    for (const WindowPlan::Call& call : window.calls) {
-      const std::optional<Type> type = result_type(window, call, std::span(types).first(columns));
-      if (!type) return std::nullopt;
-      types.push_back(*type);
-    }
-    if (window.calls.empty() || types.size() > kMostTerms) return std::nullopt;
-  }
-  return types;
+  return check.second.empty() ? std::optional(std::move(check.types)) : std::nullopt;
 }
 
 std::unique_ptr<ColumnSource> prepared_rows(const RowPlan& plan, ColumnSource& source, const Allowance& allowance) {

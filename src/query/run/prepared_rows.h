@@ -11,7 +11,7 @@ std::span<const abi::ColumnUse> columns_of_input(const RowPlan& plan, std::uint3
 // The types of what the terms of a plan take. Nothing unless the steps before them are sound.
 std::optional<std::vector<Type>> input_types(const RowPlan& plan);
 
-// The rows of `source` after the plan's windows or its join. They have input_types(), with 64 bits for each
+// The rows of `source` after the plan's steps. They have input_types(), with 64 bits for each
 // number that is no float. All outlive it. One thread.
 std::unique_ptr<ColumnSource> prepared_rows(const RowPlan& plan, ColumnSource& source, const Allowance& allowance);
 

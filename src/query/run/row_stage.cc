@@ -46,7 +46,7 @@ abi::KeyKind key_kind_of(const RowPlan& plan, const RowPlan::Tally& tally) {
 std::vector<abi::ColumnType> cell_types(const RowPlan& plan) {
   using enum abi::ColumnType;
   std::vector<abi::ColumnType> types;
-  if (!plan.by_partition->prepares_rows()) {
+  if (plan.by_partition->steps.empty()) {
     std::ranges::transform(plan.columns, std::back_inserter(types), &abi::ColumnUse::type);
     return types;
   }
@@ -355,7 +355,7 @@ bool is_sound(const RowPlan& plan) {
 
 Result<abi::Stage> describe(const RowPlan& plan) {
   if (!is_sound(plan)) return fail(Code::failed, "bad_plan", "the plan of a query is malformed");
-  const bool by_key = !plan.by_partition->windows.empty();
+  const bool by_key = plan.by_partition->has_windows();
   abi::Stage stage{
       .name = "query", .shape = plan.by_partition->is_set ? abi::Shape::key : abi::Shape::row, .functions = {0}};
   const auto add_input = [&](const std::string& table) {
@@ -364,7 +364,7 @@ Result<abi::Stage> describe(const RowPlan& plan) {
         {.table = table, .columns = {columns.begin(), columns.end()}, .grouped = by_key, .keys_ascend = by_key});
   };
   add_input(plan.table);
-  if (const std::optional<RowPlan::Joined>& joined = plan.by_partition->joined) add_input(joined->table);
+  if (!plan.by_partition->second_table.empty()) add_input(plan.by_partition->second_table);
   for (const RowPlan::Tally& tally : plan.tallies) {
     abi::TallyLayout layout{stage.tallies.empty() ? "groups" : "distinct", key_kind_of(plan, tally), tally.ranking,
                             tally.keys.empty()};
@@ -380,7 +380,7 @@ Result<abi::Stage> describe(const RowPlan& plan) {
 }
 
 Result<> run_rows(const RowPlan& plan, ColumnSource& source, EmitSink& sink, const Allowance& allowance) {
-  if (!plan.by_partition->prepares_rows()) return RowRun(plan, sink, allowance).run(source);
+  if (plan.by_partition->steps.empty()) return RowRun(plan, sink, allowance).run(source);
   return RowRun(plan, sink, allowance).run(*prepared_rows(plan, source, allowance));
 }
 

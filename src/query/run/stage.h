@@ -17,13 +17,11 @@ struct StagePlan {
     bool operator==(const Aggregate&) const = default;
   };
 
-  // What its groups are: those of GROUP BY, rows that are equal, or what a join needs.
-  enum class Purpose : std::uint8_t { groups, rows, join };
-
   RowPlan rows;
   abi::Plan plan;  // What a handler would return. Its arguments are `rows`.
   std::vector<Aggregate> aggregates;
-  Purpose purpose = Purpose::groups;
+  bool lists_rows = false;  // Each group stands for rows that are equal.
+  bool is_joined = false;   // The coordinator joins its groups to other rows.
 };
 
 // The partial has the tallies of describe(stage.rows), or is empty if no row was read.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "query/run/plans.h"
+#include "query/run/relation.h"
+
+namespace th::query {
+
+// An overflow if a value passes 64 bits.
+Result<SentRows> to_sent(const Relation& relation);
+
+// Whether from_sent() can take them, as they may come from a peer.
+bool is_sound(const SentRows& sent);
+Result<Relation> from_sent(const SentRows& sent, Work& work);
+
+}  // namespace th::query
