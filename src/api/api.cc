@@ -237,6 +237,7 @@ void Api::handle(HttpRequest request, Fn<void(HttpResponse)> respond) {
   const Instant now = parts_->shared.env.loop.now();
   const Instant arrived = request.arrived.value_or(now);
   request.arrived = arrived;
+  if (request.crowds_node) parts_->shared.calls.free_a_connection();
   dispatch({.request = std::move(request), .respond = std::move(respond), .unread = now - arrived}, Copy::unchecked);
 }
 

@@ -1,41 +1,61 @@
 #include "call/admission.h"
 
-#include <bit>
 #include <cmath>
 
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
-#include "call/early_retries.h"
 
 namespace th {
 namespace {
 
-// A refusal is due within 100 ms, of which the review of the lines takes up to 10. So a line this young refuses
-// nothing, since its window may still be growing. A line is also never cut to less, as calls end in batches.
-constexpr Duration kShortWait = 80ms;
-// While a standing line is cut, one call in this many is refused for that. Goodput is to stay above 70% in every
-// second, and the start of a storm and the machines' own swings take up to a quarter.
-constexpr int kCuttingSlowness = 32;
-// Clients that retry at once also repeat calls that take long, and have less time left than their repeats say.
-constexpr int kCuttingSlownessInAStorm = 2;
+// An overload is not over until the calls that it has refused are due to come back. Retry-After can say no less.
+constexpr Duration kRetryAfter = 1s;
+constexpr Duration kLongestPromptDeadline = 2s;
+// A stall builds up a line of at most this many windows, since its calls have no more time.
+constexpr int kWindowsInABacklog = 3;
+// A window and a few filters take half of this.
+constexpr std::size_t kMostShortArgumentBytes = 384;
+
+constexpr Duration kCostOfAnyCall = 100us;  // Its messages and its publication.
+// Until one of the kind has finished. A query may well scan, so hosts take it for long work.
+constexpr Duration kGuessedCost = 1ms;
+constexpr Duration kGuessedQueryCost = 25ms;
+constexpr int kSamplesInACost = 32;
+// A call is due later by this many times its cost, so that cheap calls pass expensive ones on the hosts too.
+constexpr int kDelayForCost = 4;
+
 // Calls that start together end together, and such a batch makes a long turn of a full loop, for which writes and
 // refusals wait. So in an overload they start at most this much faster than a full window turns over, as in TCP.
 constexpr double kPacingGain = 1.25;
 constexpr int kReviewsInTheMean = 16;
-// A window and a few filters take half of this.
-constexpr std::size_t kMostShortArgumentBytes = 384;
+constexpr Duration kLongestReviewGap = 80ms;
+
+// A kind that has not run lately gets one call past a full window, to show whether it is still quick. Such probes take
+// one part in this many of a core, or a storm on a thousand routes would consist of them.
+constexpr int kPauseForProbe = 16;
+// Nothing but their deadlines holds stragglers back, so they may crowd each other out. That is worth it if at least one
+// call in eight is quick.
+constexpr double kStragglersForQuickCall = 7;
+constexpr double kMostStragglerCredit = 64 * kStragglersForQuickCall;
+
+Duration scaled(Duration time, double factor) { return std::chrono::duration_cast<Duration>(factor * time); }
 
 }  // namespace
 
-Admission::Key::Key(FlowId flow_id, Duration time_allowed, std::size_t argument_bytes)
+Admission::Key::Key(FlowId flow_id, Duration time_allowed, std::size_t argument_bytes, bool query)
     : flow(flow_id),
-      deadline_class(static_cast<int>(std::bit_width(static_cast<std::uint64_t>(time_allowed / 1ms)))),
-      has_long_arguments(argument_bytes > kMostShortArgumentBytes) {}
+      is_patient(time_allowed > kLongestPromptDeadline),
+      has_long_arguments(argument_bytes > kMostShortArgumentBytes),
+      is_query(query) {}
 
-Admission::Admission(Env& env, Fn<void(Number, Verdict)> decided)
+Admission::Lane::Lane(Duration target) : window(target, kRetryAfter), line(target) {}
+
+Admission::Admission(Env& env, Decided decided)
     : env_(env),
       decided_(std::move(decided)),
+      prompt_(env.limits.call_wait_target),
+      patient_(env.limits.call_wait_target),
       waiting_gauge_(env.metrics.gauge("waiting_calls", "Calls that wait at this node for their turn to start")),
       refusals_(refusals(env, "backlog")),
       stragglers_(
@@ -46,169 +66,263 @@ prometheus::Counter& Admission::refusals(Env& env, const char* cause) {
 }
 
 Error Admission::refusal() {
-  return {Code::unavailable, "overloaded", "this route has too many calls waiting to finish another in time"};
+  return {Code::unavailable, "overloaded", "the cluster has too many calls to finish this one in time"};
 }
 
-Admission::Flow& Admission::flow_of(Key key, Duration time_left) {
-  if (const auto found = flows_.find(key); found != flows_.end()) return found->second;
-  // Idle flows are forgotten once there are more than could all have a call in line.
-  if (flows_.size() >= env_.limits.running_calls) {
-    std::erase_if(flows_, [](const auto& one) {
-      return one.second.started.empty() && one.second.stragglers == 0 && one.second.line.empty();
-    });
-    std::erase_if(refused_at_, [this](const auto& one) { return !is_lately(one.second); });
-  }
-  // A shorter deadline is divided as the default one is.
-  const double share = std::min(1.0, time_left * 1.0 / Limits().default_deadline);
-  const Window window(std::chrono::duration_cast<Duration>(share * env_.limits.call_wait_target),
-                      EarlyRetries::kRetryAfter);
-  return flows_.emplace(key, Flow{principal_of(key.flow), window}).first->second;
+Admission::Kind& Admission::kind_of(Key key) {
+  if (const auto found = kinds_.find(key); found != kinds_.end()) return found->second;
+  // At least half of these are idle.
+  if (kinds_.size() >= env_.limits.running_calls + 2 * calls_.size())
+    std::erase_if(kinds_, [](const auto& one) { return one.second.open_calls == 0; });
+  return kinds_.emplace(key, Kind{.cost = key.is_query ? kGuessedQueryCost : kGuessedCost}).first->second;
 }
 
-// An overload is not over until the calls that it has refused are due to come back.
-bool Admission::is_lately(Instant at) const { return at > env_.loop.now() - EarlyRetries::kRetryAfter; }
+bool Admission::is_lately(Instant at) const { return at > env_.loop.now() - kRetryAfter; }
 
-Admission::Verdict Admission::arrive(Key key, Number number, Duration time_left) {
-  Flow& flow = flow_of(key, time_left);
+bool Admission::is_overloaded(const Lane& lane, PrincipalId principal) const {
+  const auto refused = lane.principals_refused_at.find(principal);
+  return refused != lane.principals_refused_at.end() && is_lately(refused->second);
+}
+
+// ---- Starting
+
+void Admission::arrive(Key key, Number number, Duration time_left, std::uint32_t lot) {
+  const Limits& limits = env_.limits;
   const Instant now = env_.loop.now();
-  flow.window.advance(now);
-  const bool calm = flow.line.empty() && !is_lately(flow.refused_at);
-  // Refusals alone prove no overload: a window that one has shut refuses most of each batch on an idle cluster too.
-  const bool recovered = flow.line.empty() && flow.window.has_recovered(flow.held_back_at);
-  if (calm) flow.window.trust();
-  if (recovered) flow.window.trust_warily();
-  if (flow.line.empty() && may_start(flow)) {
-    start(flow, number);
-    return Verdict::start;
-  }
-  if (calm || recovered) {
-    flow.line_since = now;
-    flow.reviewed = false;
-    flow.latecomers = 0;
-  }
-  if (waiting_ >= env_.limits.running_calls || !can_wait(flow, flow.line.size() + 1, now + time_left)) {
-    refuse(flow);
-    return Verdict::refuse;
-  }
+  Lane& lane = key.is_patient ? patient_ : prompt_;
+  lane.window.advance(now);
+  if (lane.line.empty()) renew_trust(lane);
+
+  Kind& kind = kind_of(key);
+  ++kind.open_calls;
+  const PrincipalId principal = principal_of(key.flow);
+  // A shorter deadline is divided as the default one is. No call takes more of a window than one core could do in it.
+  const Window::Claim claim{
+      std::min(kind.cost, limits.call_wait_target),
+      scaled(limits.call_wait_target, std::min(1.0, time_left * 1.0 / Limits().default_deadline))};
+  Call& call = calls_.emplace(number, Call{number, principal, lane, kind, claim, now + time_left}).first->second;
+  if ((lane.line.empty() && has_room(lane)) || may_pass(call)) return start(call);
+  join_line(call, lot);
+  // Each keeps a connection, and the rest of those are for running calls, writes, health checks and newcomers.
+  if (held_calls() > limits.http_connections - limits.http_connections / 4) shed_one();
+}
+
+// Refusals alone prove no overload: a window that one has shut holds back most of each batch on an idle cluster too.
+void Admission::renew_trust(Lane& lane) const {
+  const bool is_calm = !is_lately(lane.refused_at);
+  const bool has_kept_up = lane.held_back_at < env_.loop.now() - env_.limits.call_wait_target / 2;
+  if (is_calm) lane.window.note_calm();
+  if (lane.window.is_quick() ? is_calm || has_kept_up : is_calm && lane.window.running().calls == 0)
+    lane.window.trust();
+}
+
+bool Admission::has_room(const Lane& lane) const {
+  if (!lane.window.has_room()) return false;
+  return !is_lately(lane.refused_at) ||
+         lane.started_since_review <= kPacingGain * lane.window.starts_in(between_reviews_);
+}
+
+// Whether the call may start although the window is full, or others wait.
+bool Admission::may_pass(const Call& call) const {
+  const Lane& lane = call.lane;
+  const Instant now = env_.loop.now();
+  // A principal's only patient call does not wait for another's scan of a minute.
+  if (&lane == &patient_ && !lane.running.contains(call.principal)) return true;
+  if (!call.kind.is_quick || !lane.window.has_room_beside(lane.quick)) return false;
+  return is_proven(call.kind) ||
+         (call.kind.load.calls == 0 && lane.probes_paid_at < now + env_.limits.call_wait_target);
+}
+
+bool Admission::is_proven(const Kind& kind) const {
+  return kind.finished_at > env_.loop.now() - env_.limits.call_wait_target;
+}
+
+// In an overload there are calls enough that are nearly sure to finish. Otherwise a good chance will do.
+bool Admission::has_time(const Call& call) const {
+  const Duration likely = call.lane.window.likely_wait(call.claim.target) + call.kind.work;
+  const Duration spare = is_overloaded(call.lane, call.principal) ? likely : likely / 4;
+  // The calls of its kind may take most of their time, and another must still get its chance.
+  return call.deadline - env_.loop.now() > std::min(likely + spare, 3 * call.claim.target);
+}
+
+// A principal who has its whole share of the window running waits for the target, and one with less for so much less.
+Priority Admission::priority_of(const Call& call) const {
+  const Lane& lane = call.lane;
+  const double used = lane.running.at(call.principal) * static_cast<double>(lane.running.size()) / lane.window.size();
+  const Duration time_left = call.deadline - call.started;
+  const Duration due_in = scaled(call.claim.target, std::min(used, 1.0)) + kDelayForCost * call.kind.cost;
+  return {std::max<std::int64_t>((time_left - std::min(due_in, time_left / 2)).count(), 1),
+          static_cast<std::uint32_t>(call.kind.cost.count())};
+}
+
+void Admission::start(Call& call) {
+  Lane& lane = call.lane;
+  const Window::Load load{1, call.claim.cost};
+  if (!lane.window.has_room() && !is_proven(call.kind))
+    lane.probes_paid_at = std::max(lane.probes_paid_at, env_.loop.now()) + kPauseForProbe * load.cost;
+  call.state = State::running;
+  call.started = env_.loop.now();
+  call.kind.running.emplace(call.started, call.number);
+  call.kind.load.add(load);
+  if (call.kind.is_quick) lane.quick.add(load);
+  lane.window.start(call.claim);
+  lane.running[call.principal] += load.cost;
+  lane.started_since_review += load.cost;
+  lane.line.charge(call.principal, load.cost);
+  decided_(call.number, priority_of(call));
+}
+
+// ---- Waiting
+
+void Admission::join_line(Call& call, std::uint32_t lot) {
   TH_PROBE("call_waited_at_door");
-  if (now - flow.line_since >= kShortWait / 2) ++flow.latecomers;
-  flow.line.emplace(number, now + time_left);
-  ++waiting_;
-  return Verdict::wait;
+  Lane& lane = call.lane;
+  const bool goes_by_lot = is_overloaded(lane, call.principal) ||
+                           lane.line.waiting_cost(call.principal) > kWindowsInABacklog * lane.window.usual_size();
+  // A kind that was shed for its guessed cost would never show its true one.
+  call.entry = {call.principal, call.number, call.kind.samples == 0 ? kCostOfAnyCall : call.claim.cost,
+                goes_by_lot ? lot : 0};
+  lane.line.add(call.entry);
+  call.kind.waiting.insert(call.kind.waiting.end(), call.number);
 }
 
-// A spike may use all the time that calls have. A line that has stood for longer than that is no spike, and only adds
-// to every call's time, so it is slowly cut to what keeps the window full.
-bool Admission::can_wait(const Flow& flow, std::size_t place, Instant deadline) const {
+void Admission::leave_line(Call& call) {
+  call.lane.line.remove(call.entry);
+  call.kind.waiting.erase(call.number);
+  call.lane.held_back_at = env_.loop.now();
+}
+
+void Admission::note_refusal(const Call& call) {
+  call.lane.principals_refused_at[call.principal] = call.lane.refused_at = env_.loop.now();
+}
+
+void Admission::admit(Call& call) {
+  leave_line(call);
+  if (has_time(call)) return start(call);
+  note_refusal(call);
+  call.state = State::hopeless;
+  hopeless_.insert(call.number);
+}
+
+void Admission::move_line(Lane& lane) {
+  while (!lane.line.empty() && has_room(lane)) admit(calls_.at(lane.line.next()));
+}
+
+void Admission::move_past_line(Kind& kind) {
+  while (!kind.waiting.empty()) {
+    Call& oldest = calls_.at(*kind.waiting.begin());
+    if (!may_pass(oldest)) return;
+    admit(is_overloaded(oldest.lane, oldest.principal) ? calls_.at(*kind.waiting.rbegin()) : oldest);
+  }
+}
+
+void Admission::free_a_connection() {
+  if (held_calls() > env_.limits.http_connections / 8) shed_one();
+}
+
+void Admission::shed_one() {
+  const FairLine& longer = prompt_.line.size() >= patient_.line.size() ? prompt_.line : patient_.line;
+  decided_(hopeless_.empty() ? longer.first_to_shed() : *hopeless_.begin(), std::nullopt);
+}
+
+// ---- Ending
+
+void Admission::leave(Number number, Ending ending) {
+  auto left = calls_.extract(number);
+  Call& call = left.mapped();
+  if (call.state == State::running) {
+    end(call, ending);
+    move_line(call.lane);
+    move_past_line(call.kind);
+  } else if (call.state == State::waiting) {
+    leave_line(call);
+    note_refusal(call);
+    refusals_.Increment();
+  } else if (call.state == State::hopeless) {
+    hopeless_.erase(number);
+    refusals_.Increment();
+  }
+  --call.kind.open_calls;
+}
+
+void Admission::stop_counting(Call& call) {
+  const Window::Load load{1, call.claim.cost};
+  call.kind.running.erase({call.started, call.number});
+  call.kind.load.add(load, -1);
+  if (call.kind.is_quick) call.lane.quick.add(load, -1);
+  if ((call.lane.running.at(call.principal) -= load.cost) == 0us) call.lane.running.erase(call.principal);
+  call.lane.window.advance(env_.loop.now());
+}
+
+void Admission::end(Call& call, const Ending& ending) {
   const Instant now = env_.loop.now();
-  const Duration age = now - flow.line_since;
-  if (age < kShortWait) return true;
-  // A line that grows no faster than calls used to end is a failover's backlog. That soon drains, so its first refusal
-  // is put off for as long as may be.
-  const bool is_backlog = !is_lately(flow.refused_at) && flow.window.time_to_end(place) <= age;
-  const Duration spare =
-      deadline - now - (is_backlog ? flow.window.least_time_to_allow() : flow.window.time_to_allow());
-  const Duration cut = is_lately(flow.retried_early_at) ? age / kCuttingSlownessInAStorm
-                                                        : std::max(age - (deadline - now), 0us) / kCuttingSlowness;
-  return flow.window.time_to_end(place) < std::max(spare - cut, std::min(spare, kShortWait));
-}
-
-void Admission::leave(Key key, Number number, Window::Ending ending) {
-  Flow& flow = flows_.at(key);
-  if (const auto started = flow.started.extract(number)) {
-    const Instant now = env_.loop.now();
-    const auto refused = refused_at_.find(flow.principal);
-    const bool greedy = refused != refused_at_.end() && is_lately(refused->second);
-    flow.window.advance(now);
-    flow.window.end(now - started.mapped(), ending, greedy ? Window::Manner::giving_way : Window::Manner::ordinary);
-    return move_line(flow);
+  const Duration took = now - call.started;
+  Kind& kind = call.kind;
+  Window& window = call.lane.window;
+  stop_counting(call);
+  if (ending.kind == Ending::Kind::untelling) return window.give_back(call.claim, took);
+  if (ending.kind == Ending::Kind::timed_out) {
+    // One that timed out while others of its kind were quick has met trouble of its own.
+    if (kind.is_quick && kind.finished_at > call.started) return window.give_back(call.claim, took);
+    set_quick(call.lane, kind, false);
+    return window.time_out(call.claim, took);
   }
-  std::size_t& count = flow.line.erase(number) == 1 ? waiting_ : flow.stragglers;
-  TH_CHECK(count > 0);
-  --count;
-}
-
-void Admission::set_stragglers_aside(Flow& flow) {
-  if (flow.started.empty()) return;
-  const std::size_t before = flow.started.size();
-  flow.window.advance(env_.loop.now());
-  while (!flow.started.empty() && flow.window.set_aside(flow.started.begin()->second))
-    flow.started.erase(flow.started.begin());
-  if (flow.started.size() == before) return;
-  flow.stragglers += before - flow.started.size();
-  stragglers_.Increment(static_cast<double>(before - flow.started.size()));
-}
-
-bool Admission::may_start(const Flow& flow) const {
-  const double most_starts =
-      is_lately(flow.refused_at) ? kPacingGain * flow.window.starts_in(between_reviews_) : HUGE_VAL;
-  return flow.window.has_room() && flow.starts_since_review < most_starts;
-}
-
-void Admission::move_line(Flow& flow) {
-  while (!flow.line.empty() && may_start(flow)) {
-    const auto [number, deadline] = *flow.line.begin();
-    flow.line.erase(number);
-    --waiting_;
-    flow.held_back_at = env_.loop.now();
-    const bool has_time = deadline - env_.loop.now() > flow.window.likely_time();
-    has_time ? start(flow, number) : refuse(flow);
-    decided_(number, has_time ? Verdict::start : Verdict::refuse);
+  call.lane.line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
+  learn(kind, ending);
+  window.finish(call.claim, took, ending.work, kind.cost);
+  set_quick(call.lane, kind, 2 * took < call.claim.target);
+  kind.finished_at = now;
+  if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {
+    kind.straggler_credit = std::min(kind.straggler_credit + kStragglersForQuickCall, kMostStragglerCredit);
+    if (ending.passed_every_queue) kind.overtaken_before = std::max(kind.overtaken_before, call.started);
   }
 }
 
-// Those that joined a line while it was young are judged when it no longer is. If it had stopped growing by then, it
-// is a burst. The queues behind the door drain as that ends, so its last calls need no time to spare for a full window.
+// The geometric mean, since one call on cold hosts can take a thousand times as long as the next.
+void Admission::learn(Kind& kind, const Ending& ending) {
+  kind.samples = std::min(kind.samples + 1, kSamplesInACost);
+  const auto move_towards = [share = 1.0 / kind.samples](Duration& typical, Duration sample) {
+    const auto typical_us = static_cast<double>(std::max<Duration>(typical, 1us).count());
+    typical = Duration(std::llround(typical_us * std::pow(static_cast<double>(sample.count()) / typical_us, share)));
+  };
+  move_towards(kind.cost, kCostOfAnyCall + ending.cpu);
+  move_towards(kind.work, kCostOfAnyCall + ending.work);
+}
+
+void Admission::set_quick(Lane& lane, Kind& kind, bool is_quick) {
+  if (std::exchange(kind.is_quick, is_quick) != is_quick) lane.quick.add(kind.load, is_quick ? 1 : -1);
+}
+
+// ---- Reviewing
+
 void Admission::review() {
-  const Duration gap = env_.loop.now() - std::exchange(reviewed_at_, env_.loop.now());
-  between_reviews_ += (std::min(gap, kShortWait) - between_reviews_) / kReviewsInTheMean;
-  for (auto& [key, flow] : flows_) {
-    flow.starts_since_review = 0;
-    set_stragglers_aside(flow);
-    move_line(flow);
-    if (env_.loop.now() - flow.line_since < kShortWait || std::exchange(flow.reviewed, true)) continue;
-    const bool burst = flow.window.time_to_end(flow.latecomers) < kShortWait / 2;
-    while (!flow.line.empty()) {
-      const auto [number, deadline] = *flow.line.rbegin();
-      const Duration least_time = flow.window.time_to_end(flow.line.size()) + flow.window.likely_time();
-      if (can_wait(flow, flow.line.size(), deadline) || (burst && least_time < deadline - env_.loop.now())) break;
-      flow.line.erase(number);
-      --waiting_;
-      refuse(flow);
-      decided_(number, Verdict::refuse);
-    }
+  const Instant now = env_.loop.now();
+  const Duration gap = now - std::exchange(reviewed_at_, now);
+  between_reviews_ += (std::min(gap, kLongestReviewGap) - between_reviews_) / kReviewsInTheMean;
+  for (auto& [key, kind] : kinds_) review_running(kind);
+  for (Lane* const lane : {&prompt_, &patient_}) {
+    lane->started_since_review = {};
+    lane->window.advance(now);
+    move_line(*lane);
   }
-  waiting_gauge_.Set(static_cast<double>(waiting_));
+  for (auto& [key, kind] : kinds_) move_past_line(kind);
+  waiting_gauge_.Set(static_cast<double>(held_calls()));
 }
 
-void Admission::start(Flow& flow, Number number) {
-  flow.window.start();
-  ++flow.starts_since_review;
-  flow.started.emplace_hint(flow.started.end(), number, env_.loop.now());
-}
-
-void Admission::refuse(Flow& flow) {
-  refusals_.Increment();
-  note_refusal(flow);
-}
-
-void Admission::note_refusal(Flow& flow) {
-  refused_at_[flow.principal] = flow.refused_at = flow.held_back_at = env_.loop.now();
-}
-
-void Admission::note_refusal(Key key) { note_refusal(flows_.at(key)); }
-
-void Admission::note_early_retry(Key key) {
-  if (const auto found = flows_.find(key); found != flows_.end()) found->second.retried_early_at = env_.loop.now();
-}
-
-bool Admission::retries_early(Key key) const { return is_lately(flows_.at(key).retried_early_at); }
-
-bool Admission::is_refusing(FlowId flow) const {
-  for (auto one = flows_.lower_bound({flow, {}}); one != flows_.end() && one->first.flow == flow; ++one) {
-    if (one->second.refused_at > env_.loop.now() - env_.limits.call_wait_target) return true;
+void Admission::review_running(Kind& kind) {
+  const Instant now = env_.loop.now();
+  while (!kind.running.empty()) {
+    Call& call = calls_.at(kind.running.begin()->second);
+    const Duration age = now - call.started;
+    if (2 * age < call.claim.target) return;
+    if (call.started >= kind.overtaken_before || kind.straggler_credit < 1) return set_quick(call.lane, kind, false);
+    if (age < call.claim.target / 2 + kind.work) return;
+    --kind.straggler_credit;
+    stragglers_.Increment();
+    stop_counting(call);
+    call.state = State::straggling;
+    call.lane.window.give_back(call.claim, call.claim.target + kind.work);
   }
-  return false;
 }
 
 }  // namespace th

@@ -1,9 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <absl/container/node_hash_map.h>
 
 #include <map>
 
+#include "call/fair_line.h"
 #include "call/window.h"
 #include "shard/run/protocol.h"
 
@@ -14,82 +16,139 @@ class Gauge;
 
 namespace th {
 
-// The door of the node that calls enter through: lets each start, wait or go away. Loop thread only.
+// The door of the node that calls enter through: lets each start or wait, and gives it its Priority on the hosts. Loop
+// thread only.
 //
-// Each flow has a Window of running calls, and a line of those that wait for room in it. A waiting call costs the
-// cluster nothing. One that could no longer finish in time is refused, which in a lasting overload happens as it
-// arrives. See docs/overload.md.
+// All calls share one Window, counted in expected CPU, and one FairLine of those that wait for room in it. A waiting
+// call costs the cluster nothing. One that finds no room in time is refused only at its deadline, so that a retry,
+// under whatever key, comes no sooner. See docs/overload.md.
+//
+// A spike waits its turn in the order of arrival. In an overload that would start each call with the least time left,
+// so calls then go by lot. A key has the same lot at every door, as a user has in DAGOR. So a call either starts at
+// once, or its repeats lose too, and none takes the hosts' time when its client is about to give up.
+//
+// Two rules keep calls that hang, as on a cold host or a lost partition, from shutting out those that could be served.
+// A kind of call that comes back quickly may run beside a full window. And a call that a later one of its kind has
+// overtaken, while no host had a queue, is a *straggler*, which is set aside.
 class Admission {
  public:
-  using Number = std::uint64_t;  // Of a call. They ascend.
+  using Number = FairLine::Number;
 
-  // Calls with very different deadlines have their own lines, so that a patient batch does not shut out a screen. So do
-  // those with long arguments: they mostly list keys, and are served while calls over all rows wait for a cold host.
+  // A kind of call, whose cost is learnt. Long arguments mostly list keys, and such calls cost far less than those over
+  // all rows.
   struct Key {
-    Key(FlowId flow_id, Duration time_allowed, std::size_t argument_bytes = 0);
+    Key(FlowId flow_id, Duration time_allowed, std::size_t argument_bytes = 0, bool query = false);
     auto operator<=>(const Key&) const = default;
 
     FlowId flow;
-    int deadline_class;
+    bool is_patient;  // Such calls have a window and a line apart, since one may keep its room for a minute.
     bool has_long_arguments;
+    bool is_query;
   };
-  enum class Verdict : std::uint8_t { start, wait, refuse };
+  struct Ending {
+    enum class Kind : std::uint8_t {
+      finished,
+      timed_out,
+      untelling,  // It says nothing about the load, as when its result was already stored.
+    };
+    Kind kind = Kind::untelling;
+    Duration work{};  // The rest if it finished: the time that it would have taken alone,
+    bool passed_every_queue = false;
+    Duration cpu{};
+    Duration host_queue{};  // and the longest queueing delay that a host reported.
+  };
+  // Hears once of each call, unless that leaves first: that it starts, or with nothing, that it is refused at once for
+  // want of connections. That may be from inside any method, and it may call them again.
+  using Decided = Fn<void(Number, std::optional<Priority>)>;
 
-  // `decided` hears, once, whether a call that waited starts or is refused. It may call this again.
-  Admission(Env& env, Fn<void(Number, Verdict)> decided);
+  Admission(Env& env, Decided decided);
 
   static Error refusal();
   static prometheus::Counter& refusals(Env& env, const char* cause);
 
-  Verdict arrive(Key key, Number number, Duration time_left);
-  // For every call that was not refused, whether it started or still waits.
-  void leave(Key key, Number number, Window::Ending ending);
-  // Sets stragglers aside, and refuses the waiting calls that have become hopeless. To be called every few milliseconds
-  // while any call is open.
+  // `lot` is drawn from the call's idempotency key, if it has one.
+  void arrive(Key key, Number number, Duration time_left, std::uint32_t lot);
+  // For every call, when it has ended. One that has not started counts as refused.
+  void leave(Number number, Ending ending);
+  // To be called every few milliseconds while any call is open.
   void review();
-
-  // For a refusal by another node.
-  void note_refusal(Key key);
-  // Whether it has lately refused calls of the flow, with any deadline.
-  bool is_refusing(FlowId flow) const;
-
-  void note_early_retry(Key key);
-  // Whether the flow has lately retried before its Retry-After. Only after arrive().
-  bool retries_early(Key key) const;
+  // Refuses one waiting call at once, if they take a good part of the node's connections.
+  void free_a_connection();
 
  private:
-  struct Flow {
-    PrincipalId principal;
+  // A window and its line.
+  struct Lane {
+    explicit Lane(Duration target);
+
     Window window;
-    std::map<Number, Instant> line;            // With their deadlines.
-    absl::btree_map<Number, Instant> started;  // Those in the window. They start in the order of their numbers.
-    std::size_t stragglers = 0;
-    unsigned starts_since_review = 0;
-    Instant line_since;
-    bool reviewed = true;
-    std::size_t latecomers = 0;             // They joined the line in the second half of its youth, or later.
-    Instant held_back_at = Instant::min();  // When a call last left the line or was refused.
+    FairLine line;
+    std::map<PrincipalId, Duration> running;  // The cost of each one's calls in the window, if it has any.
+    Window::Load quick;                       // Those of the kinds that are quick.
+    Duration started_since_review{};
+    Instant held_back_at = Instant::min();  // When a call last left the line.
     Instant refused_at = Instant::min();
-    Instant retried_early_at = Instant::min();
+    Instant probes_paid_at = Instant::min();
+    std::map<PrincipalId, Instant> principals_refused_at;
+  };
+  struct Kind {
+    Duration cost;  // These two are typical values.
+    Duration work{};
+    int samples = 0;
+    bool is_quick = true;
+    Instant finished_at = Instant::min();
+    Window::Load load;
+    absl::btree_set<std::pair<Instant, Number>> running;  // With their starts.
+    absl::btree_set<Number> waiting;
+    std::size_t open_calls = 0;
+    Instant overtaken_before = Instant::min();
+    double straggler_credit = 0;
+  };
+  enum class State : std::uint8_t { waiting, hopeless, running, straggling };
+  struct Call {
+    Number number;
+    PrincipalId principal;
+    Lane& lane;
+    Kind& kind;
+    Window::Claim claim;
+    Instant deadline;
+    FairLine::Entry entry;
+    State state = State::waiting;
+    Instant started;
   };
 
-  Flow& flow_of(Key key, Duration time_left);
+  Kind& kind_of(Key key);
   bool is_lately(Instant at) const;
-  bool can_wait(const Flow& flow, std::size_t place, Instant deadline) const;
-  void set_stragglers_aside(Flow& flow);
-  bool may_start(const Flow& flow) const;
-  void move_line(Flow& flow);
-  void start(Flow& flow, Number number);
-  void refuse(Flow& flow);
-  void note_refusal(Flow& flow);
+  bool is_overloaded(const Lane& lane, PrincipalId principal) const;
+  std::size_t held_calls() const { return prompt_.line.size() + patient_.line.size() + hopeless_.size(); }
+  void renew_trust(Lane& lane) const;
+  bool has_room(const Lane& lane) const;
+  bool may_pass(const Call& call) const;
+  bool is_proven(const Kind& kind) const;
+  bool has_time(const Call& call) const;
+  Priority priority_of(const Call& call) const;
+  void start(Call& call);
+  void join_line(Call& call, std::uint32_t lot);
+  void leave_line(Call& call);
+  void note_refusal(const Call& call);
+  void admit(Call& call);
+  void move_line(Lane& lane);
+  void move_past_line(Kind& kind);
+  void shed_one();
+  void stop_counting(Call& call);
+  void end(Call& call, const Ending& ending);
+  static void learn(Kind& kind, const Ending& ending);
+  static void set_quick(Lane& lane, Kind& kind, bool is_quick);
+  void review_running(Kind& kind);
 
   Env& env_;
-  Fn<void(Number, Verdict)> decided_;
-  std::map<Key, Flow> flows_;
-  std::size_t waiting_ = 0;
+  Decided decided_;
+  Lane prompt_;
+  Lane patient_;
+  std::map<Key, Kind> kinds_;
+  absl::node_hash_map<Number, Call> calls_;
+  absl::btree_set<Number> hopeless_;  // They only wait for their deadlines.
   Instant reviewed_at_;
   Duration between_reviews_ = 10ms;  // A moving mean.
-  std::map<PrincipalId, Instant> refused_at_;
   prometheus::Gauge& waiting_gauge_;
   prometheus::Counter& refusals_;
   prometheus::Counter& stragglers_;

@@ -4,30 +4,49 @@
 
 #include <cmath>
 
+#include "base/metrics.h"
 #include "fake/world.h"
 
 namespace th {
 namespace {
 
 constexpr Duration kDeadline = 800ms;
+constexpr PrincipalId kAnn{1};
 
-// One door in front of one queue, which serves `capacity` calls a second after a round trip. The seed draws both.
+// One principal's calls to one route.
+struct Source {
+  auto operator<=>(const Source&) const = default;
+
+  PrincipalId principal = kAnn;
+  std::uint32_t route = 0;
+  int weight = 1;      // Each takes as long as this many usual calls.
+  bool hangs = false;  // Outside the queue, until its deadline.
+  Duration deadline = kDeadline;
+};
+
+// One door in front of one queue, which serves `capacity` usual calls a second after a round trip. The seed draws both.
+// The queue heeds no priorities, as a full loop or a host of 0.8.0 does not.
 class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
  protected:
   struct Tally {
     double offered = 0;
     double on_time = 0;
     double refused = 0;
-    double refused_late = 0;  // After more than 100 ms.
+    double refused_early = 0;  // Before the deadline.
+    double repeats_started = 0;
     Duration slowest{};
   };
 
-  AdmissionTest() { review(); }
+  AdmissionTest() {
+    world_.limits().http_connections = 1'000'000;
+    review();
+  }
 
-  void offer(double rate, Duration length, PrincipalId principal = PrincipalId(1)) {
-    for (double at_s = 0; at_s < std::chrono::duration<double>(length).count();) {
+  void offer(double rate, Duration length, Source source = {}) {
+    for (double at_s = 0;;) {
       at_s -= std::log(static_cast<double>(world_.random().between(1, 1'000'000)) / 1e6) / rate;
-      world_.after(Duration(std::llround(at_s * 1e6)), [this, principal] { arrive(principal); });
+      if (at_s >= std::chrono::duration<double>(length).count()) return;
+      world_.after(Duration(std::llround(at_s * 1e6)), [this, source] { arrive(source); });
     }
   }
 
@@ -35,7 +54,16 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     tallies_.clear();
     offer(rate, length);
     world_.run_for(length);
-    return tallies_[PrincipalId(1)];
+    return tallies_[{}];
+  }
+
+  // Counts what becomes of these calls, and of no earlier ones.
+  Tally run_out(double rate, Duration length) {
+    first_counted_ = calls_.size();
+    run(rate, length);
+    world_.run_for(kDeadline);
+    first_counted_ = 0;
+    return tallies_[{}];
   }
 
   // As a dashboard's panels do, beside `rate` single calls a second.
@@ -43,10 +71,10 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     tallies_.clear();
     if (rate > 0) offer(rate, length);
     for (Duration at{}; at < length; at += every) {
-      for (int call = 0; call < calls; ++call) arrive(PrincipalId(1));
+      for (int call = 0; call < calls; ++call) arrive({});
       world_.run_for(every);
     }
-    return tallies_[PrincipalId(1)];
+    return tallies_[{}];
   }
 
   void stall(Duration length) { free_at_ = std::max(free_at_, world_.elapsed()) + length; }
@@ -54,17 +82,19 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   fake::World world_{GetParam()};
   const double capacity_ = static_cast<double>(world_.random().between(1000, 10'000));
   const Duration round_trip_ = world_.random().between(2ms, 60ms);
-  std::map<PrincipalId, Tally> tallies_;
+  std::map<Source, Tally> tallies_;
   std::uint64_t straggling_percent_ = 0;  // These calls wait for `straggle_` more, outside the queue.
   Duration straggle_{};
-  bool retries_early_ = false;
+  bool repeats_refused_calls_ = false;  // Once, under the same key.
 
  private:
+  using Ending = Admission::Ending;
   struct Call {
-    PrincipalId principal;
+    Source source;
     Duration due;
-
-    Admission::Key key() const { return {flow_of(principal, "risk", 0), kDeadline}; }
+    std::uint32_t lot = 0;
+    bool is_repeat = false;
+    bool is_waiting = true;
   };
 
   void review() {
@@ -72,89 +102,191 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     world_.after(10ms, [this] { review(); });
   }
 
-  void arrive(PrincipalId principal) {
-    const Call call = calls_.emplace_back(principal, world_.elapsed());
-    ++tallies_[principal].offered;
-    follow(calls_.size() - 1, admission_.arrive(call.key(), calls_.size() - 1, kDeadline));
+  Tally& tally_of(Admission::Number number) {
+    return number >= first_counted_ ? tallies_[calls_[number].source] : uncounted_;
   }
 
-  void follow(Admission::Number number, Admission::Verdict verdict) {
+  void arrive(Source source) { send({source, world_.elapsed(), static_cast<std::uint32_t>(world_.random().next())}); }
+
+  void send(const Call& call) {
+    const Admission::Number number = calls_.size();
+    calls_.push_back(call);
+    tally_of(number).offered += call.is_repeat ? 0 : 1;
+    const Source& source = call.source;
+    admission_.arrive({flow_of(source.principal, "risk", source.route), source.deadline}, number, source.deadline,
+                      call.lot);
+    if (calls_[number].is_waiting) world_.after(source.deadline, [this, number] { follow(number, std::nullopt); });
+  }
+
+  void follow(Admission::Number number, std::optional<Priority> priority) {
+    if (!std::exchange(calls_[number].is_waiting, false)) return;
+    priority ? start(number) : refuse(number);
+  }
+
+  void refuse(Admission::Number number) {
     const Call call = calls_[number];
-    if (verdict == Admission::Verdict::refuse) {
-      if (retries_early_) admission_.note_early_retry(call.key());
-      ++tallies_[call.principal].refused;
-      tallies_[call.principal].refused_late += world_.elapsed() - call.due > 100ms ? 1 : 0;
-    }
-    if (verdict != Admission::Verdict::start) return;
-    const Duration work(std::llround(1e6 / capacity_));
+    admission_.leave(number, {});
+    if (call.is_repeat) return;
+    ++tally_of(number).refused;
+    tally_of(number).refused_early += world_.elapsed() < call.due + call.source.deadline ? 1 : 0;
+    if (repeats_refused_calls_) send({call.source, world_.elapsed(), call.lot, /*is_repeat=*/true});
+  }
+
+  void start(Admission::Number number) {
+    const Call call = calls_[number];
+    const Duration work(std::llround(call.source.weight * 1e6 / capacity_));
+    const Duration time_left = call.due + call.source.deadline - world_.elapsed();
+    tally_of(number).repeats_started += call.is_repeat ? 1 : 0;
+    const auto time_out = [this, number] { admission_.leave(number, {Ending::Kind::timed_out}); };
+    if (call.source.hangs) return world_.after(time_left, time_out);
     stall(work);
-    Duration takes = free_at_ - world_.elapsed() + round_trip_;
+    const Duration queue = free_at_ - world_.elapsed();
+    Duration takes = queue + round_trip_;
     if (straggling_percent_ > 0 && world_.random().between(1, 100) <= straggling_percent_) {
       takes += straggle_;
-      if (const Duration time_left = call.due + kDeadline - world_.elapsed(); takes > time_left) {
-        return world_.after(time_left, [this, call, number] {
-          admission_.leave(call.key(), number, {Window::Ending::Kind::timed_out});
-        });
-      }
+      if (takes > time_left) return world_.after(time_left, time_out);
     }
-    world_.after(takes, [this, call, number, work] {
-      tallies_[call.principal].on_time += world_.elapsed() - call.due <= kDeadline ? 1 : 0;
-      Duration& slowest = tallies_[call.principal].slowest;
-      slowest = std::max(slowest, world_.elapsed() - call.due);
-      admission_.leave(call.key(), number, {Window::Ending::Kind::finished, work, true});
+    world_.after(takes, [this, call, number, work, queue] {
+      Tally& tally = tally_of(number);
+      tally.on_time += !call.is_repeat && world_.elapsed() - call.due <= call.source.deadline ? 1 : 0;
+      tally.slowest = std::max(tally.slowest, world_.elapsed() - call.due);
+      admission_.leave(number, {Ending::Kind::finished, work, true, std::max(work - 100us, 0us), queue - work});
     });
   }
 
   Admission admission_{world_.boot(NodeId(1)), std::bind_front(&AdmissionTest::follow, this)};
   std::vector<Call> calls_;
+  Admission::Number first_counted_ = 0;
+  Tally uncounted_;
   Duration free_at_{};
 };
 
-TEST(Admission, CallsWithListsStartWhileTheRoutesOthersHang) {
-  fake::World world(1);
-  Admission admission(world.boot(NodeId(1)), [](auto /*number*/, auto /*verdict*/) {});
-  auto next = [&, number = Admission::Number()](std::size_t argument_bytes) mutable {
-    return admission.arrive({flow_of(PrincipalId(1), "risk", 0), kDeadline, argument_bytes}, ++number, kDeadline);
-  };
-  for (int call = 0; call < 1000; ++call) next(100);
-  world.run_for(500ms);
-  EXPECT_EQ(next(150), Admission::Verdict::refuse);
-  EXPECT_EQ(next(1000), Admission::Verdict::start);
-}
+// A door whose calls end when the test says so.
+class Door : public testing::Test {
+ protected:
+  using Number = Admission::Number;
 
-TEST(Admission, AFlowThatHasOnlyAStragglerIsNotForgotten) {
-  fake::World world(1);
-  world.limits().running_calls = 1;
-  Admission admission(world.boot(NodeId(1)), [](auto /*number*/, auto /*verdict*/) {});
-  const Admission::Key key(flow_of(PrincipalId(1), "risk", 0), kDeadline);
-  admission.arrive(key, 1, kDeadline);
-  world.run_for(300ms);
-  admission.arrive(key, 2, kDeadline);
-  admission.leave(key, 2, {.kind = Window::Ending::Kind::finished, .passed_every_queue = true});
-  admission.review();
-  admission.arrive({flow_of(PrincipalId(2), "risk", 0), kDeadline}, 3, kDeadline);
-  admission.note_refusal(key);
-  admission.leave(key, 1, {});
-  EXPECT_TRUE(admission.is_refusing(key.flow));
-}
-
-TEST(Admission, CallsThatFindNoLineInAnOverloadKeepThePace) {
-  fake::World world(1);
-  Admission admission(world.boot(NodeId(1)), [](auto /*number*/, auto /*verdict*/) {});
-  const Admission::Key key(flow_of(PrincipalId(1), "risk", 0), kDeadline);
-  ASSERT_EQ(admission.arrive(key, 0, kDeadline), Admission::Verdict::start);
-  for (int reviews = 0; reviews < 10; ++reviews) {
-    world.run_for(10ms);
-    admission.review();
+  Number send(Admission::Key key, Duration time_left = kDeadline) {
+    admission_.arrive(key, ++last_, time_left, 0);
+    return last_;
   }
-  admission.leave(key, 0, {Window::Ending::Kind::finished});
-  admission.note_refusal(key);
+  void finish(Number number, Duration cpu = 900us, Duration host_queue = {}) {
+    admission_.leave(number, {Admission::Ending::Kind::finished, cpu, true, cpu, host_queue});
+  }
+  void pass(Duration time) {
+    for (Duration at{}; at < time; at += 10ms) {
+      world_.run_for(10ms);
+      admission_.review();
+    }
+  }
 
-  int started = 0;
-  for (Admission::Number number = 1; number <= 60; ++number)
-    started += admission.arrive(key, number, kDeadline) == Admission::Verdict::start ? 1 : 0;
-  EXPECT_GT(started, 0);
-  EXPECT_LT(started, 16) << "a window of 64 turns over in ten reviews";
+  const Admission::Key key_{flow_of(kAnn, "risk", 0), kDeadline};
+  fake::World world_{1};
+  std::map<Number, Priority> started_;
+  std::vector<Number> shed_;
+  Env& env_ = world_.boot(NodeId(1));
+  Admission admission_{env_, [this](Number number, std::optional<Priority> priority) {
+                         if (priority) return void(started_[number] = *priority);
+                         shed_.push_back(number);
+                         admission_.leave(number, {});
+                       }};
+  Number last_ = 0;
+};
+
+TEST_F(Door, CallsWithListsStartWhileTheRoutesOthersHang) {
+  for (int call = 0; call < 1000; ++call) send({key_.flow, kDeadline, 100});
+  pass(500ms);
+  EXPECT_FALSE(started_.contains(send({key_.flow, kDeadline, 150})));
+  EXPECT_TRUE(started_.contains(send({key_.flow, kDeadline, 1000})));
+}
+
+TEST_F(Door, ManyPrincipalsGetNoLargerBurstThanOne) {
+  for (std::uint32_t call = 0; call < 1000; ++call) send({flow_of(PrincipalId(call % 50), "risk", call), kDeadline});
+  EXPECT_EQ(started_.size(), 64);
+}
+
+TEST_F(Door, ABurstOfExpensiveCallsIsAsLongAsOneTarget) {
+  finish(send(key_), 50ms);
+  pass(2s);
+  started_.clear();
+  for (int call = 0; call < 100; ++call) send(key_);
+  EXPECT_EQ(started_.size(), 5);
+}
+
+TEST_F(Door, AKindThatHasOnlyAStragglerIsNotForgotten) {
+  world_.limits().running_calls = 1;
+  const Number straggler = send(key_);
+  world_.run_for(300ms);
+  finish(send(key_));
+  pass(10ms);
+  for (std::uint32_t route = 1; route < 10; ++route) finish(send({flow_of(kAnn, "risk", route), kDeadline}));
+  admission_.leave(straggler, {});
+  EXPECT_EQ(started_.at(send(key_)).cost_us, 1000);
+}
+
+TEST_F(Door, ACallThatPassedAHostsQueueMakesNoStragglers) {
+  for (const Duration host_queue : {200ms, 0ms}) {
+    send(key_);
+    world_.run_for(200ms);
+    finish(send(key_), 900us, host_queue);
+    pass(10ms);
+    const double stragglers = env_.metrics.counter("straggling_calls_total", "").Value();
+    EXPECT_EQ(stragglers, host_queue == 0ms ? 2 : 0);
+  }
+}
+
+TEST_F(Door, CallsThatFindNoLineInAnOverloadKeepThePace) {
+  for (int call = 0; call < 65; ++call) send(key_);
+  admission_.leave(last_, {});
+  pass(100ms);
+  for (Number number = 1; number < last_; ++number) finish(number);
+  pass(10ms);
+  started_.clear();
+  for (int call = 0; call < 60; ++call) send(key_);
+  EXPECT_GT(started_.size(), 0);
+  EXPECT_LT(started_.size(), 60);
+}
+
+TEST_F(Door, AModestPrincipalAndACheapCallAreDueSooner) {
+  const Admission::Key other(flow_of(PrincipalId(2), "risk", 0), kDeadline);
+  const Admission::Key expensive(flow_of(PrincipalId(3), "risk", 0), kDeadline);
+  finish(send(expensive), 30ms);
+  for (int call = 0; call < 50; ++call) send(key_);
+  const Priority greedy = started_.at(last_);
+  const Priority modest = started_.at(send(other));
+  EXPECT_GT(modest.lead_us, greedy.lead_us + 40'000);
+  EXPECT_GT(modest.lead_us, started_.at(send(expensive)).lead_us + 120'000);
+}
+
+TEST_F(Door, OneColdCallIsSoonForgotten) {
+  finish(send(key_), 500ms);
+  for (int call = 0; call < 3; ++call) finish(send(key_));
+  EXPECT_LT(started_.at(send(key_)).cost_us, 5000);
+}
+
+TEST_F(Door, ScansOfAMinuteKeepNoOtherPrincipalWaiting) {
+  const auto analyst = [](std::uint32_t number) {
+    return Admission::Key(flow_of(PrincipalId(10 + number), "sql", 0), 60s, 0, /*query=*/true);
+  };
+  for (int call = 0; call < 100; ++call) send(analyst(0), 60s);
+  pass(1s);
+  EXPECT_LE(started_.size(), 10);
+  for (std::uint32_t number = 1; number < 50; ++number) EXPECT_TRUE(started_.contains(send(analyst(number), 60s)));
+  for (int call = 0; call < 60; ++call) EXPECT_TRUE(started_.contains(send(key_)));
+}
+
+TEST_F(Door, ThePrincipalWithTheMostWaitingGivesUpItsOldestConnection) {
+  world_.limits().http_connections = 40;
+  const Admission::Key other(flow_of(PrincipalId(2), "risk", 0), kDeadline);
+  for (int call = 0; call < 64; ++call) send(key_);
+  for (int call = 0; call < 5; ++call) send(other);
+  admission_.free_a_connection();
+  const Number oldest = last_ + 1;
+  for (int call = 0; call < 25; ++call) send(key_);
+  EXPECT_TRUE(shed_.empty());
+  send(other);
+  admission_.free_a_connection();
+  EXPECT_EQ(shed_, std::vector({oldest, oldest + 1}));
 }
 
 TEST_P(AdmissionTest, NothingIsRefusedBelowTheCapacity) {
@@ -162,15 +294,15 @@ TEST_P(AdmissionTest, NothingIsRefusedBelowTheCapacity) {
   EXPECT_EQ(run(0.9 * capacity_, 5s).refused, 0);
 }
 
-TEST_P(AdmissionTest, AnOverloadKeepsTheGoodputAndIsRefusedQuicklyUntilItEnds) {
+TEST_P(AdmissionTest, AnOverloadKeepsTheGoodputAndItsRefusalsAreHeld) {
   for (const double times : {1.5, 3.0, 10.0}) {
     SCOPED_TRACE(times);
     run(capacity_ / 3, 2s);
     const Tally storm = run(times * capacity_, 5s);
     EXPECT_GT(storm.on_time, 0.97 * 5 * capacity_);
-    EXPECT_LT(storm.refused_late, storm.refused / 100);
+    EXPECT_EQ(storm.refused_early, 0);
     run(capacity_ / 3, 500ms);
-    EXPECT_EQ(run(capacity_ / 3, 1s).refused, 0);
+    EXPECT_EQ(run_out(capacity_ / 3, 1s).refused, 0);
   }
 }
 
@@ -194,7 +326,6 @@ TEST_P(AdmissionTest, BatchesAreServedAgainAfterAStorm) {
 }
 
 TEST_P(AdmissionTest, AThinSteadyFlowIsServedAgainAfterAnOutage) {
-  retries_early_ = true;
   stall(15s);
   ASSERT_GT(run(60, 16s).refused, 0);
   EXPECT_EQ(run(60, 10s).refused, 0);
@@ -205,18 +336,18 @@ TEST_P(AdmissionTest, AStormInBatchesStartsNoCallTooLate) {
     SCOPED_TRACE(every / 1ms);
     run_batches(static_cast<int>(3 * capacity_ * every / 1s), every, 5s);
     world_.run_for(2s);
-    const Tally storm = tallies_[PrincipalId(1)];
+    const Tally storm = tallies_[{}];
     EXPECT_GT(storm.on_time, 0.99 * (storm.offered - storm.refused));
   }
 }
 
-TEST_P(AdmissionTest, AStormOfRetriesLosesItsLineWithinASecond) {
-  retries_early_ = true;
+TEST_P(AdmissionTest, TheRepeatsOfARefusedCallTakeLittleOfTheHostsTime) {
+  repeats_refused_calls_ = true;
   run(capacity_ / 3, 2s);
-  run(3 * capacity_, 1500ms);
+  run(3 * capacity_, 4s);
   const Tally storm = run(3 * capacity_, 2s);
-  EXPECT_GT(storm.on_time, 0.97 * 2 * capacity_);
-  EXPECT_LT(storm.slowest / 1ms, 400);
+  EXPECT_GT(storm.on_time, 0.95 * 2 * capacity_);
+  EXPECT_LT(storm.repeats_started, 0.05 * storm.on_time);
 }
 
 TEST_P(AdmissionTest, ASpikeWaitsItsTurn) {
@@ -247,9 +378,53 @@ TEST_P(AdmissionTest, NorDoesAStandInThatIsSlowForItsFirstSeconds) {
 
 TEST_P(AdmissionTest, AGreedyPrincipalLeavesAModestOneItsCalls) {
   run(capacity_ / 5, 2s);
-  offer(5 * capacity_, 6s, PrincipalId(2));
-  const Tally modest = run(capacity_ / 5, 6s);
-  EXPECT_LE(modest.refused, modest.offered / 1000);
+  offer(5 * capacity_, 6s, {PrincipalId(2)});
+  const Tally modest = run_out(capacity_ / 5, 6s);
+  EXPECT_GE(modest.on_time, 0.999 * modest.offered);
+}
+
+TEST_P(AdmissionTest, FiftyPrincipalsWithExpensiveCallsKeepTheGoodputAndLeaveAModestOneItsCalls) {
+  const int weight = static_cast<int>(capacity_ / 20);
+  const auto offer_each = [&](double rate, Duration length) {
+    for (std::uint32_t each = 2; each < 52; ++each) offer(rate / 50, length, {PrincipalId(each), 0, weight});
+  };
+  offer_each(10, 30s);
+  run(10, 30s);
+  offer_each(200, 10s);
+  const Tally modest = run_out(10, 10s);
+  EXPECT_EQ(modest.on_time, modest.offered);
+  double on_time = -modest.on_time;
+  for (const auto& [source, tally] : tallies_) on_time += tally.on_time;
+  EXPECT_GT(on_time, 0.95 * 10 * 20);
+}
+
+TEST_P(AdmissionTest, PrincipalsGetEqualSharesOfCpuWhateverTheirCallsCostAndHoweverManyRoutesTheyUse) {
+  const Source heavy{PrincipalId(2), 0, 20};
+  offer(capacity_ / 10, 6s, heavy);
+  for (std::uint32_t route = 1; route < 10; ++route) offer(capacity_ / 5, 6s, {kAnn, route});
+  run(capacity_ / 5, 2s);
+  run(capacity_ / 5, 4s);
+  EXPECT_NEAR(20 * tallies_[heavy].on_time / (4 * capacity_), 0.5, 0.1);
+}
+
+TEST_P(AdmissionTest, APrincipalsExpensiveCallsAreShedFirst) {
+  const Source heavy{kAnn, 1, 20};
+  offer(capacity_ / 100, 2s, heavy);
+  run(capacity_ / 2, 2s);
+  offer(capacity_ / 4, 5s, heavy);
+  const Tally cheap = run_out(capacity_ / 2, 5s);
+  EXPECT_GE(cheap.on_time, 0.999 * cheap.offered);
+  EXPECT_GT(20 * tallies_[heavy].on_time, 0.45 * 5 * capacity_);
+}
+
+TEST_P(AdmissionTest, CallsThatHangShutOutNoOtherKind) {
+  for (const Duration deadline : {1ms, 800ms, 5000ms}) {
+    SCOPED_TRACE(deadline / 1ms);
+    run(capacity_ / 3, 2s);
+    offer(capacity_, 5s, {.route = 1, .hangs = true, .deadline = deadline});
+    const Tally others = run_out(capacity_ / 3, 5s);
+    EXPECT_EQ(others.on_time, others.offered);
+  }
 }
 
 TEST_P(AdmissionTest, CallsThatWaitForAColdHostDoNotShutOutTheOthers) {
@@ -271,13 +446,6 @@ TEST_P(AdmissionTest, StragglersDoNotOpenTheDoorToAStorm) {
   straggle_ = 2s;
   run(capacity_ / 3, 2s);
   EXPECT_GT(run(3 * capacity_, 4s).on_time, 0.85 * 4 * capacity_);
-}
-
-TEST_P(AdmissionTest, TheLinesAreBounded) {
-  world_.limits().running_calls = 10;
-  stall(1s);
-  const Tally tally = run(100'000, 10ms);
-  EXPECT_EQ(tally.offered - tally.refused, 64 + 10);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, AdmissionTest, testing::Range<std::uint64_t>(1, 21));

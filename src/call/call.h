@@ -18,13 +18,6 @@ struct CallRequest {
   // the stored result, at a cost that was not measured. Ask for it to audit a call or to find a slow partition.
   // journal/publication.md is about the storing of results.
   bool wants_receipt = false;
-
-  // A hash that is the same in every retry of the call. It is short, since in a storm every node tells the others that
-  // of each call which it refuses. With 100,000 refusals a second, one new call in 40,000 is taken for a retry.
-  std::uint32_t identity() const {
-    return static_cast<std::uint32_t>(checksum(idempotency_key ? *idempotency_key : request.body,
-                                               checksum(request.query, checksum(request.path, principal.value))));
-  }
 };
 
 // Where a call's time went on its coordinator.

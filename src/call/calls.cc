@@ -1,7 +1,6 @@
 #include "call/calls.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/check.h"
 #include "base/ensure.h"
@@ -17,22 +16,25 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
-// A node tells this many of its refusals at most, which at one message each in every kWatchInterval takes an eighth of
-// a small machine (Limits::host_message_cost).
-constexpr std::size_t kMostDoors = 16;
 // Each read holds a whole body, at its group's leader and here, before its size is known. So a node has this many out
 // in a group, which is at most 48 MiB in all with the usual pieces, and the others wait for their turn.
 constexpr std::size_t kMostReadsOfAGroup = 2;
 // Bodies up to this size take none of Limits::bodies_in_flight_bytes.
 constexpr std::size_t kSmallBodyBytes = 16_KiB;
 
-const CallRequest& request_of(const ToCoordinator& message) { return std::get<StartCall>(message.wish).request; }
+Admission::Ending ending_of(const CallOutcome& outcome) {
+  using enum Admission::Ending::Kind;
+  if (!outcome.result) return {outcome.result.error().code == Code::deadline ? timed_out : untelling};
+  const CallTiming& timing = outcome.timing;
+  // Before level 3 no coordinator tells the CPU, and the work's time stands for it.
+  return {outcome.replayed ? untelling : finished, Duration(timing.work_us), timing.asked_all,
+          Duration(*timing.cpu_us != 0 ? *timing.cpu_us : timing.work_us), Duration(*timing.queue_us)};
+}
 
-Window::Ending ending_of(const CallOutcome& outcome) {
-  using enum Window::Ending::Kind;
-  if (outcome.result)
-    return {outcome.replayed ? untelling : finished, Duration(outcome.timing.work_us), outcome.timing.asked_all};
-  return {outcome.result.error().code == Code::deadline ? timed_out : untelling};
+// The same at every door, but drawn again each minute, so that no key loses for as long as an overload lasts.
+std::uint32_t lot_of(const CallRequest& call, Loop& loop) {
+  const auto minute = static_cast<std::uint64_t>(Duration(loop.wall_us()) / 1min);
+  return static_cast<std::uint32_t>(call.idempotency_key ? checksum(*call.idempotency_key, minute) : loop.random());
 }
 
 CallKey key_of(const CallRequest& call) {
@@ -61,14 +63,10 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
       router_(cluster.router()),
       artifacts_(artifacts),
       coordinator_(coordinator),
-      admission_(env, [this](Number number, Admission::Verdict verdict) { on_verdict(number, verdict); }),
+      admission_(env, std::bind_front(&Calls::on_decision, this)),
       bodies_(env.limits.bodies_in_flight_bytes / 2),
-      early_retries_counter_(Admission::refusals(env, "early_retry")),
       watch_timer_(env.loop) {
-  bus.on<Refusing>([this](NodeId /*from*/, const Refusing& refusing) {
-    const Instant now = env_.loop.now();
-    for (const auto& call : refusing.calls) early_retries_.note_refusal(std::bit_cast<std::uint32_t>(call), now);
-  });
+  bus.on<Refusing>([](NodeId /*from*/, const Refusing& /*refusing*/) {});
 }
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
@@ -87,100 +85,17 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
       then(std::move(outcome));
     };
   }
-  const Admission::Key key(flow, time_left, request.request.body.size() + request.request.query.size());
-  const bool early = admission_.is_refusing(flow) && early_retries_.is_early(request.identity(), now);
-  Arrival arrival{std::move(request), now + time_left, std::move(done), std::move(route)};
-  early ? hold(key, std::move(arrival)) : admit(key, std::move(arrival));
-}
-
-void Calls::admit(Admission::Key key, Arrival&& arrival) {
-  const Instant now = env_.loop.now();
+  const Admission::Key key(flow, time_left, request.request.body.size() + request.request.query.size(),
+                           request.service == query::kService);
+  const std::uint32_t lot = lot_of(request, env_.loop);
   const Number number = ++last_number_;
-  const Admission::Verdict verdict = admission_.arrive(key, number, arrival.deadline - now);
-  if (verdict == Admission::Verdict::refuse) {
-    const std::uint32_t identity = arrival.request.identity();
-    early_retries_.note_refusal(identity, now);
-    Task refuse = [this, done = std::move(arrival.done), route = std::move(arrival.route)]() mutable {
-      done(unstarted({}, Admission::refusal(), std::move(route)));
-    };
-    if (!admission_.retries_early(key)) return refuse();
-    unannounced_.calls.push_back(std::bit_cast<std::array<std::uint8_t, 4>>(identity));
-    unsent_refusals_.emplace_back(now + kWatchInterval, std::move(refuse));
-    return watch_soon();
-  }
-  Pending& pending = enter(number, {.message = {.wish = StartCall{std::move(arrival.request)}},
-                                    .deadline = arrival.deadline,
-                                    .done = std::move(arrival.done),
-                                    .state = State::waiting,
-                                    .flow = key,
-                                    .route = std::move(arrival.route)});
-  if (verdict == Admission::Verdict::start) release(number, pending);
-}
-
-void Calls::hold(Admission::Key key, Arrival arrival) {
-  admission_.note_early_retry(key);
-  early_retries_counter_.Increment();
-  if (pending_.size() + held_count_ >= env_.limits.http_connections) {
-    return arrival.done(unstarted({}, EarlyRetries::refusal(), std::move(arrival.route)));
-  }
-  TH_PROBE("early_retry_held");
-  const Instant now = env_.loop.now();
-  const Number number = ++last_number_;
-  arrival.timer = env_.loop.start_timer(std::min(arrival.deadline - now, EarlyRetries::kRetryAfter),
-                                        [this, key, number] { end_hold(key, number); });
-  auto& held = held_[key];
-  held.emplace_hint(held.end(), number, std::move(arrival));
-  ++held_count_;
-  watch_soon();
-}
-
-void Calls::end_hold(Admission::Key key, Number number) {
-  Arrival arrival = std::move(held_.at(key).extract(number).mapped());
-  --held_count_;
-  env_.loop.cancel_timer(arrival.timer);
-  if (env_.loop.now() < arrival.deadline) return admit(key, std::move(arrival));
-  arrival.done(unstarted({}, EarlyRetries::refusal(), std::move(arrival.route)));
-}
-
-void Calls::review_holds() {
-  for (auto& [key, held] : held_) {
-    for (auto next = held.begin(); next != held.end() && !admission_.is_refusing(key.flow);) {
-      const auto& [number, arrival] = *next++;
-      // With little time left, the calls held during an overload would only make a second one at its end.
-      if (2 * (arrival.deadline - env_.loop.now()) > Duration(arrival.request.deadline_us)) end_hold(key, number);
-    }
-  }
-  std::erase_if(held_, [](const auto& flow) { return flow.second.empty(); });
-}
-
-// Clients are taken to use nodes of one role. Many of those are cut into circles, each of which refuses a call once.
-std::vector<NodeId> Calls::other_doors() const {
-  const Catalog& catalog = *cluster_.catalog();
-  const auto* const self = catalog.find(env_.self);
-  std::vector<NodeId> circle;
-  for (const auto& [id, node] : catalog.nodes) {
-    if (self == nullptr || node.profile.role != self->profile.role || !expected_up(node.state)) continue;
-    if (circle.size() == kMostDoors) {
-      if (id > env_.self) break;
-      circle.clear();
-    }
-    circle.push_back(id);
-  }
-  std::erase(circle, env_.self);
-  return circle;
-}
-
-// The word leaves a look before the refusal. If a retry still comes first, it is only refused once more.
-void Calls::announce_refusals() {
-  if (!unannounced_.calls.empty()) {
-    for (const NodeId door : other_doors()) bus_.send(door, unannounced_);
-    unannounced_.calls.clear();
-  }
-  for (const Instant now = env_.loop.now(); !unsent_refusals_.empty() && unsent_refusals_.front().first <= now;) {
-    Task refuse = std::move(unsent_refusals_.front().second);
-    unsent_refusals_.pop_front();
-    refuse();
-  }
+  enter(number, {.message = {.wish = StartCall{std::move(request)}},
+                 .deadline = now + time_left,
+                 .done = std::move(done),
+                 .state = State::waiting,
+                 .is_call = true,
+                 .route = std::move(route)});
+  admission_.arrive(key, number, time_left, lot);
 }
 
 void Calls::read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout) {
@@ -251,15 +166,11 @@ CallOutcome Calls::unstarted(GroupId group, Error error, std::string route) {
           .route = std::move(route)};
 }
 
-void Calls::on_verdict(Number number, Admission::Verdict verdict) {
+void Calls::on_decision(Number number, std::optional<Priority> priority) {
+  if (!priority) return give_up(number);
   Pending& pending = pending_.at(number);
-  if (verdict == Admission::Verdict::start) return release(number, pending);
-  early_retries_.note_refusal(request_of(pending.message).identity(), env_.loop.now());
-  answer(number, unstarted({}, Admission::refusal(), pending.route));
-}
-
-void Calls::release(Number number, Pending& pending) {
   auto& start = std::get<StartCall>(pending.message.wish);
+  start.priority.set(env_.level, *priority);
   if (start.request.idempotency_key) start.key = key_of(start.request);
   if (!start.key) start.forwarding = {env_.loop.random(), number};
   pending.message.group = group_for(start);
@@ -303,11 +214,9 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply>&& reply) {
   if (reply) router_.note_answer(pending.asked);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
     if (pending.assembly) return add_piece(number, pending, std::move(outcome->result));
-    if (pending.flow && !outcome->result && outcome->result.error().reason == "overloaded") {
-      admission_.note_refusal(*pending.flow);
-      early_retries_.note_refusal(request_of(pending.message).identity(), env_.loop.now());
-    }
     if (outcome->route.empty()) outcome->route = pending.route;
+    if (pending.is_call && !outcome->result && outcome->result.error().reason == "overloaded")
+      return hold_refusal(number, pending, std::move(*outcome));
     if (outcome->result && outcome->result->pieces) return begin_assembly(number, pending, std::move(*outcome));
     return finish(number, std::move(*outcome));
   }
@@ -317,6 +226,16 @@ void Calls::on_reply(Number number, Result<ToCoordinator::Reply>&& reply) {
   set_asked(pending, {});
   if (!new_guess) return router_.doubt(group);
   if (pending.tries == 1) forward(number, pending);
+}
+
+// The call keeps its room in the window meanwhile, so a full coordinator or host is asked no faster than it answers.
+void Calls::hold_refusal(Number number, Pending& pending, CallOutcome refusal) {
+  TH_PROBE("refusal_held");
+  pending.latest_try.unlink();
+  env_.loop.cancel_timer(pending.timer);
+  pending.timer = env_.loop.start_timer(
+      std::clamp<Duration>(pending.deadline - env_.loop.now(), 0us, env_.limits.call_wait_target),
+      [this, number, refusal = std::move(refusal)]() mutable { finish(number, std::move(refusal)); });
 }
 
 void Calls::begin_assembly(Number number, Pending& pending, CallOutcome outcome) {
@@ -339,7 +258,7 @@ void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piec
   Result<StoredResult>& whole = pending.assembly->outcome.result;
   const std::uint32_t count = whole->pieces->count;
   // Only the reader of a result has to see whose it was.
-  if (piece && piece->erased() && pending.flow) piece = result_gone();
+  if (piece && piece->erased() && pending.is_call) piece = result_gone();
   if (piece && !piece->erased()) {
     whole->response.body += piece->response.body;
     const std::uint32_t next = std::get<ReadPiece>(pending.message.wish).number + 1;
@@ -354,8 +273,6 @@ void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piec
 
 void Calls::watch() {
   admission_.review();
-  review_holds();
-  announce_refusals();
   review_tries();
   if (!idle()) watch_soon();
 }
@@ -388,7 +305,7 @@ void Calls::give_up(Number number) {
   const Pending& pending = pending_.at(number);
   const GroupId group = pending.message.group;
   Error error = [&] {
-    if (pending.state == State::waiting && pending.flow) return Admission::refusal();
+    if (pending.state == State::waiting && pending.is_call) return Admission::refusal();
     if (pending.state == State::waiting)
       return fail(Code::unavailable, "overloaded", "earlier reads of result group {} have not ended", group).error();
     if (pending.tries > 1 || !pending.asked.to) {
@@ -401,16 +318,12 @@ void Calls::give_up(Number number) {
 
 void Calls::finish(Number number, CallOutcome&& outcome) {
   const Pending& pending = pending_.at(number);
-  if (pending.flow) {
-    admission_.leave(*pending.flow, number, ending_of(outcome));
+  if (pending.is_call) {
+    admission_.leave(number, ending_of(outcome));
   } else if (Reads& reads = reads_[pending.message.group]; reads.line.erase({pending.reader, number}) == 0) {
     --reads.running;
     move_reads(pending.message.group);
   }
-  answer(number, std::move(outcome));
-}
-
-void Calls::answer(Number number, CallOutcome&& outcome) {
   auto entry = pending_.extract(number);
   env_.loop.cancel_timer(entry.mapped().timer);
   bus_.abandon(entry.mapped().ticket);

@@ -1,14 +1,12 @@
 #pragma once
 
 #include <boost/intrusive/list.hpp>
-#include <deque>
 #include <map>
 #include <set>
 
 #include "base/memory_account.h"
 #include "call/admission.h"
 #include "call/body_room.h"
-#include "call/early_retries.h"
 #include "call/protocol.h"
 #include "cluster/cluster.h"
 #include "deploy/artifacts.h"
@@ -20,9 +18,7 @@ class Coordinator;
 // Where calls enter, on any node: admits each and takes it to its coordinator, across failovers. Loop thread only.
 //
 // A call that is refused here is neither hashed nor forwarded. A quick refusal invites a quick retry, and a loop of
-// those would take the cores from the admitted calls. So while a flow turns new calls away, one that comes back before
-// its Retry-After is held. A client may retry through any node, so once a flow has done that, its refusals wait a
-// moment while the other nodes are told of them.
+// those would take the cores from the admitted calls. So refusals for overload are held.
 class Calls {
  public:
   Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordinator& coordinator);
@@ -32,7 +28,10 @@ class Calls {
   // The caller checks that the reader may see it, and only then whether it is a tombstone.
   void read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
 
-  bool idle() const { return pending_.empty() && held_count_ == 0 && unsent_refusals_.empty(); }
+  // For a new connection that has found most of the node's taken.
+  void free_a_connection() { admission_.free_a_connection(); }
+
+  bool idle() const { return pending_.empty(); }
 
  private:
   using Number = Admission::Number;
@@ -54,7 +53,7 @@ class Calls {
     Instant deadline;
     Fn<void(CallOutcome)> done;
     State state = State::forwarded;
-    std::optional<Admission::Key> flow;  // None for the read of a result.
+    bool is_call = false;  // Or else the read of a result.
     std::string route;
     PrincipalId reader;  // Of a result.
     Loop::TimerId timer = 0;
@@ -73,34 +72,18 @@ class Calls {
     PrincipalId last_served;
   };
 
-  // A call as it came.
-  struct Arrival {
-    CallRequest request;
-    Instant deadline;
-    Fn<void(CallOutcome)> done;
-    std::string route;
-    Loop::TimerId timer = 0;  // While it is held.
-  };
-
-  void admit(Admission::Key key, Arrival&& arrival);
-  void hold(Admission::Key key, Arrival arrival);
-  void end_hold(Admission::Key key, Number number);
-  void review_holds();
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
   GroupId group_for(const StartCall& call);
   void move_reads(GroupId group);
   void watch_soon();
   Pending& enter(Number number, Pending&& pending);
   CallOutcome unstarted(GroupId group, Error error, std::string route);
-  bool can_hold() const;
-  std::vector<NodeId> other_doors() const;
-  void announce_refusals();
-  void on_verdict(Number number, Admission::Verdict verdict);
-  void release(Number number, Pending& pending);
+  void on_decision(Number number, std::optional<Priority> priority);
   void forward(Number number, Pending& pending);
   void set_asked(Pending& pending, Way way);
   void ask_own_coordinator(Number number, Pending& pending);
   void on_reply(Number number, Result<ToCoordinator::Reply>&& reply);
+  void hold_refusal(Number number, Pending& pending, CallOutcome refusal);
   void begin_assembly(Number number, Pending& pending, CallOutcome outcome);
   void add_piece(Number number, Pending& pending, Result<StoredResult> piece);
   void ask_for_piece(Number number, Pending& pending, std::uint32_t piece);
@@ -108,7 +91,6 @@ class Calls {
   void review_tries();
   void give_up(Number number);
   void finish(Number number, CallOutcome&& outcome);
-  void answer(Number number, CallOutcome&& outcome);
 
   Env& env_;
   Bus& bus_;
@@ -123,12 +105,6 @@ class Calls {
   std::map<Number, Pending> pending_;  // Ordered, since callers see in which order a stopping node drops them.
   std::map<std::pair<GroupId, Way>, Tries> tries_;
   std::map<GroupId, Reads> reads_;
-  EarlyRetries early_retries_;
-  Refusing unannounced_;
-  std::deque<std::pair<Instant, Task>> unsent_refusals_;  // With when they are due.
-  std::map<Admission::Key, std::map<Number, Arrival>> held_;
-  std::size_t held_count_ = 0;
-  prometheus::Counter& early_retries_counter_;
   Timer watch_timer_;
 };
 

@@ -35,10 +35,10 @@ struct ToCoordinator {
   std::variant<StartCall, CallId, ReadPiece> wish;  // An id asks for its stored result.
 };
 
-// From one node that calls enter through to the others: these calls are being refused, and may be retried there.
+// Nodes of 0.8.0 tell each other which calls they refuse. It is passed over.
 struct Refusing {
   static constexpr MessageKind kKind{401, Lane::calls};
-  std::vector<std::array<std::uint8_t, 4>> calls;  // The bytes of each CallRequest::identity().
+  std::vector<std::array<std::uint8_t, 4>> calls;
 };
 
 }  // namespace th

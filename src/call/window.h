@@ -9,96 +9,91 @@
 
 namespace th {
 
-// How many calls of one flow may run at once: as many as have lately finished, and a few more. A pure state machine.
+// How much work may run at once, in expected CPU: as much as has lately finished, and a little more. A pure state
+// machine.
 //
 // A call's time is its own work, and waiting: for hosts, relays, loops, the network and the log. Each call that
-// finishes leaves a place in the window, which lasts for `target` and the call's own work. So if calls with 10 ms of
-// work end at 2,000 a second, a target of 200 ms gives 420 places. While calls wait less than the target, each place
-// is used again before it lapses, and the window can double with every round trip. Once the cluster is full, calls end
-// no faster, and by Little's law they wait for the target, wherever that may be.
+// finishes leaves a place of its own cost in the window, which lasts for the target and the call's own work. So if
+// calls of 2 ms end at 400 a second, a target of 250 ms gives places for 200 ms of CPU: 100 such calls, or four of 50
+// ms. While calls wait less than the target, each place is used again before it lapses, and the window can double with
+// every round trip. Once the cluster is full, calls end no faster, and by Little's law they wait for the target,
+// wherever that may be.
 //
-// The capacity is never estimated, so the windows of all flows at all doors add up to what the cluster has really done.
-//
-// A call that a later one has overtaken, on a quick way through every queue, is a *straggler*: it waits for something
-// of its own, such as a cold host's slices. Stragglers are set aside, or they would fill the window and shut out the
-// calls that could be served.
+// The capacity is never estimated, so the windows of all doors add up to what the cluster has really done. For the same
+// reason, an error that all expected costs share cancels out.
 class Window {
  public:
-  struct Ending {
-    enum class Kind : std::uint8_t {
-      finished,
-      timed_out,
-      untelling,  // It says nothing about the load, as when its result was already stored.
-    };
-    Kind kind = Kind::untelling;
-    Duration work{};  // These two if it finished.
-    bool passed_every_queue = false;
+  struct Claim {
+    Duration cost;
+    Duration target;  // How long the call should wait at most. It is less than the window's for a short deadline.
   };
-  // A flow that gives way aims at a shorter wait, so that others get their share of any queue that they have in common.
-  enum class Manner : std::uint8_t { ordinary, giving_way };
+  // Of some running calls.
+  struct Load {
+    void add(const Load& other, int times = 1) {
+      calls += times * other.calls;
+      cost += times * other.cost;
+    }
+
+    std::int64_t calls = 0;
+    Duration cost{};
+  };
 
   // `memory` is how long calls must end at a lower pace before the earlier one is forgotten.
   Window(Duration target, Duration memory) : target_(target), memory_(memory) {}
 
   // Lets the places that are due lapse. The other functions go by the last such time.
   void advance(Instant now);
-  // The flow is in no trouble. If its calls are also quick, or none runs, it gets room for a burst, of which each
-  // slow call takes back one place.
-  void trust();
-  // Whether calls are quick, and none has been held back for half of the target and a call's work.
-  bool has_recovered(Instant held_back_at) const;
-  // Like trust(), but only for as many calls as would end within the target if their work were done in turn.
-  void trust_warily();
+  // No call has lately been refused, or is waiting. So the present pace is one to remember.
+  void note_calm() { peak_ = std::max(peak_, places_); }
+  // Gives room for a burst, of which each slow call takes back its own part.
+  void trust() { trust_ = 1; }
 
-  std::size_t running() const { return running_; }
-  bool has_room() const { return static_cast<double>(running_) < size(places_); }
-  // How many calls a full window starts in this time.
-  double starts_in(Duration time) const { return size(places_) * time / std::max<Duration>(likely_time(), 1us); }
-  // How long a call takes while the window is full.
-  Duration time_when_full() const { return target_ + work_; }
-  // How long the next call is likely to take.
-  Duration likely_time() const { return unless_stalled(std::min(took_, time_when_full())); }
-  // What a call must have left when it starts, to be nearly sure of finishing.
-  Duration time_to_allow() const { return unless_stalled(time_when_full()) + likely_time(); }
-  // The same, to have a good chance.
-  Duration least_time_to_allow() const { return unless_stalled(time_when_full()) + likely_time() / 4; }
-  // How long it takes for this many calls to end.
-  Duration time_to_end(std::size_t calls) const;
+  const Load& running() const { return running_; }
+  // Nearer to no wait than to the target.
+  bool is_quick() const { return 2 * wait_ < target_; }
+  Duration size() const { return std::max(size_for(places_), scaled(target_, trust_)); }
+  // The same, or what it was before a stall.
+  Duration usual_size() const { return std::max({size(), peak_, last_peak_}); }
+  bool has_room() const { return running_.cost < size_for(places_) || fits_burst(running_, trust_); }
+  // Whether this load is small enough to run beside a window that other calls have filled.
+  bool has_room_beside(const Load& load) const { return 2 * load.cost < places_ || fits_burst(load, kBurstBeside); }
+  // How much work a full window starts in this time.
+  Duration starts_in(Duration time) const;
+  // How long the next call with this target is likely to wait. Calls end at their usual pace after a stall.
+  Duration likely_wait(Duration target) const {
+    return scaled(target, std::min(running_.cost * 1.0 / usual_size(), 1.0));
+  }
 
-  void start() { ++running_; }
-  void end(Duration took, Ending ending, Manner manner);
-  // If the running call that started then is a straggler, it counts as ended, and must not be given to end().
-  bool set_aside(Instant started);
+  void start(const Claim& claim) { running_.add({1, claim.cost}); }
+  // One of these three follows. `cost` is what such calls are now known to cost.
+  void finish(const Claim& claim, Duration took, Duration work, Duration cost);
+  void time_out(const Claim& claim, Duration took);
+  // For a call whose time says nothing of the load. It leaves the room that it took, for so long.
+  void give_back(const Claim& claim, Duration lasts);
 
  private:
-  // Room on trust. Calls of three milliseconds a host, as most are, end within the usual target.
-  static constexpr std::size_t kBurst = 64;
-  // Nothing but their deadlines holds stragglers back, so they may crowd each other out. That is worth it if at least
-  // one call in eight is quick.
-  static constexpr double kStragglersForQuickCall = 7;
+  // A burst has at most this many calls, and one target of CPU. Loops also spend time on each, which no cost shows.
+  static constexpr double kBurstCalls = 64;
+  static constexpr double kBurstBeside = 1.0 / 8;
 
-  double size(double places) const;
-  double most_places() const { return std::max({places_, peak_, last_peak_}); }
-  Duration unless_stalled(Duration time) const;
-  bool is_quick() const;
-  void add_place(Duration lasts, double share);
+  static Duration scaled(Duration time, double factor) { return std::chrono::duration_cast<Duration>(factor * time); }
+  static Duration size_for(Duration places);
+  bool fits_burst(const Load& load, double part) const;
+  void note_wait(const Claim& claim, Duration wait);
+  void end(const Claim& claim, Duration place, Duration lasts);
 
   const Duration target_;
   const Duration memory_;
   Instant now_;
-  std::size_t running_ = 0;
-  using Lapse = std::pair<Instant, double>;  // Of a place, or a share of one.
+  Load running_;
+  using Lapse = std::pair<Instant, Duration>;  // Of a place.
   std::priority_queue<Lapse, std::vector<Lapse>, std::greater<>> lapses_;
-  double places_ = 0;  // Their sum.
-  std::size_t least_size_ = kBurst;
-  Instant finished_at_;
-  Instant overtaken_before_ = Instant::min();
-  double straggler_credit_ = 0;
-  Duration took_{};  // These two are means over about a window of finished calls.
-  Duration work_{};
-  // The most places while the flow was in no trouble: since `peak_since_`, and in the `memory` before that.
-  double peak_ = 0;
-  double last_peak_ = 0;
+  Duration places_{};  // Their sum.
+  double trust_ = 1;   // The part of a burst that has room.
+  Duration wait_{};    // The mean by cost, over about a window of calls.
+  // The most places while all was calm: since `peak_since_`, and in the `memory` before that.
+  Duration peak_{};
+  Duration last_peak_{};
   Instant peak_since_;
 };
 

@@ -7,52 +7,61 @@
 namespace th {
 namespace {
 
-using Kind = Window::Ending::Kind;
+constexpr Duration kTarget = 200ms;
 
 class WindowTest : public testing::Test {
  protected:
-  // Ends a call every millisecond.
-  void run(Duration length, Duration took, Window::Ending ending, Window::Manner manner = Window::Manner::ordinary) {
+  // Finishes a call every millisecond.
+  void run(Duration length, Duration took, Duration work = {}) {
+    each_millisecond(length, [&] {
+      window_.note_calm();
+      window_.finish(claim_, took, work, claim_.cost);
+    });
+  }
+  void time_out(Duration length) {
+    each_millisecond(length, [&] { window_.time_out(claim_, 800ms); });
+  }
+  void each_millisecond(Duration length, Task end_call) {
     for (const Instant end = now_ + length; now_ < end;) {
       window_.advance(now_ += 1ms);
-      if (ending.kind == Kind::finished) window_.trust();
-      window_.start();
-      window_.end(took, ending, manner);
+      window_.start(claim_);
+      end_call();
     }
   }
 
-  int room() const {
+  int room(Duration cost = 1ms) const {
     Window copy = window_;
     int room = 0;
-    for (; copy.has_room(); copy.start()) ++room;
+    for (; copy.has_room(); copy.start({cost, kTarget})) ++room;
     return room;
   }
 
-  Window window_{200ms, 1s};
+  const Window::Claim claim_{1ms, kTarget};
+  Window window_{kTarget, 1s};
   Instant now_{1h};
 };
 
 TEST_F(WindowTest, HasAPlaceForEachCallThatEndedWithinTheTargetAndItsOwnWork) {
-  run(2s, 50ms, {Kind::finished, 25ms});
+  run(2s, 50ms, 25ms);
   EXPECT_EQ(room(), 225 + 15 + 1);
-  run(2s, 750ms, {Kind::finished, 700ms});
+  run(2s, 750ms, 700ms);
   EXPECT_EQ(room(), 900 + 30 + 1);
 }
 
-TEST_F(WindowTest, IsSmallerWhileItGivesWay) {
-  run(1s, 50ms, {Kind::finished, 19ms}, Window::Manner::giving_way);
-  EXPECT_EQ(room(), 169 + 13 + 1);
+TEST_F(WindowTest, HasRoomForFewerCallsThatCostMore) {
+  run(2s, 50ms, 25ms);
+  EXPECT_EQ(room(50ms), 5);
 }
 
 // One queue serves a call a millisecond, and callers never run out.
 TEST_F(WindowTest, KeepsTheWaitInAFullQueueAtTheTarget) {
   std::deque<Instant> queue;
   for (int served = 0; served < 5000; ++served) {
-    for (; window_.has_room(); window_.start()) queue.push_back(now_);
+    for (; window_.has_room(); window_.start(claim_)) queue.push_back(now_);
     window_.advance(now_ += 1ms);
     const Duration took = now_ - queue.front();
     queue.pop_front();
-    window_.end(took, {Kind::finished}, Window::Manner::ordinary);
+    window_.finish(claim_, took, {}, claim_.cost);
     ASSERT_LE(took, 220ms);
     if (served > 500) ASSERT_GE(took, 200ms);
   }
@@ -61,57 +70,38 @@ TEST_F(WindowTest, KeepsTheWaitInAFullQueueAtTheTarget) {
 TEST_F(WindowTest, ShrinksABatchThatEndsTogetherButLate) {
   int batch = 1000;
   for (int round = 0; round < 3; ++round) {
-    for (int call = 0; call < batch; ++call) window_.start();
+    for (int call = 0; call < batch; ++call) window_.start(claim_);
     const Duration took = batch * 1ms;
     window_.advance(now_ += took);
-    for (int call = 0; call < batch; ++call) window_.end(took, {Kind::finished}, Window::Manner::ordinary);
+    for (int call = 0; call < batch; ++call) window_.finish(claim_, took, {}, claim_.cost);
     batch = room();
     EXPECT_NEAR(batch, 215, 1);
   }
 }
 
-TEST_F(WindowTest, OnlyALastingSlowdownChangesThePaceOfTheLine) {
-  run(2s, 50ms, {Kind::finished});
-  const Duration before = window_.time_to_end(400);
+TEST_F(WindowTest, ExpectsNoWaitAfterAStallThoughItsCallsTookLong) {
+  run(2s, 200ms);
+  Window full = window_;
+  while (full.has_room()) full.start(claim_);
+  EXPECT_EQ(full.likely_wait(kTarget), kTarget);
   window_.advance(now_ += 600ms);
-  EXPECT_LT(window_.time_to_end(400), 1.01 * before);
-  window_.advance(now_ += 1min);
-  EXPECT_LT(window_.time_to_end(400), 1.01 * before);
-  run(2s, 800ms, {Kind::timed_out});
-  EXPECT_GT(window_.time_to_end(400), 3 * before);
+  run(10ms, 600ms);
+  for (int call = 0; call < 10; ++call) window_.start(claim_);
+  EXPECT_LT(window_.likely_wait(kTarget), 15ms);
 }
 
 TEST_F(WindowTest, ClosesToOneCallWhenAllTimeOutAndOpensOnceTrusted) {
-  run(1s, 50ms, {Kind::finished});
-  run(2s, 800ms, {Kind::timed_out});
+  run(1s, 50ms);
+  time_out(2s);
   EXPECT_EQ(room(), 1);
   window_.trust();
   EXPECT_EQ(room(), 64);
-}
-
-TEST_F(WindowTest, RecoversOnlyAfterAQuickCallAndGivesDearCallsLittleRoom) {
-  for (const auto& [work, calls] : {std::pair(1ms, 64), {20ms, 10}, {300ms, 3}}) {
-    run(2s, 800ms, {Kind::timed_out});
-    EXPECT_FALSE(window_.has_recovered(now_ - 900ms));
-    window_.start();
-    window_.end(work + 2ms, {Kind::finished, work}, Window::Manner::giving_way);
-    EXPECT_FALSE(window_.has_recovered(now_ - work - 99ms));
-    EXPECT_TRUE(window_.has_recovered(now_ - work - 101ms));
-    window_.trust_warily();
-    EXPECT_EQ(room(), calls);
-  }
-}
-
-TEST_F(WindowTest, CallsThatTimeOutBesideQuickOnesTakeNoneOfTheirRoom) {
-  for (int turn = 0; turn < 1000; ++turn) {
-    run(1ms, 20ms, {Kind::finished});
-    run(1ms, 800ms, {Kind::timed_out});
-  }
-  EXPECT_GT(room(), 400 + 100);
+  EXPECT_EQ(room(20ms), 10);
+  EXPECT_EQ(room(kTarget), 1);
 }
 
 TEST_F(WindowTest, CallsThatSayNothingOfTheLoadAddOnlyTheRoomThatTheyTake) {
-  run(1s, 100ms, {Kind::untelling});
+  each_millisecond(1s, [&] { window_.give_back(claim_, 100ms); });
   EXPECT_EQ(room(), 100 + 10 + 1);
 }
 

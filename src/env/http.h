@@ -31,6 +31,8 @@ struct HttpRequest {
   std::optional<Instant> arrived;
   // Becomes true once the client has hung up without its answer. May be null.
   std::shared_ptr<const std::atomic<bool>> given_up;
+  // It is the first of its connection, and the node has few connections left.
+  bool crowds_node = false;
 
   std::optional<std::string_view> header(std::string_view name) const { return header_value(headers, name); }
 };

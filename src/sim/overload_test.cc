@@ -32,7 +32,8 @@ TEST_P(Overload, TenTimesTheGoodputWithRetriesKeepsIt) {
   SCOPED_TRACE(describe(outcome, goodput));
   EXPECT_GE(outcome.mean_on_time(), 0.9 * goodput);
   EXPECT_GE(std::ranges::min(outcome.on_time), 0.7 * goodput);
-  EXPECT_LE(outcome.refusal_p99, 100ms);
+  EXPECT_LE(outcome.refusal_p99, 800ms + 100ms) << "a refusal is held until the deadline";
+  EXPECT_LE(outcome.attempts, 1.01 * outcome.offered);
   EXPECT_LE(outcome.write_p99, 200ms);
   EXPECT_LE(outcome.recovery, 2s);
   EXPECT_EQ(outcome.elections, 0U);

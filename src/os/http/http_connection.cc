@@ -45,12 +45,16 @@ void HttpConnection::await_request() {
 void HttpConnection::watch_idleness(Duration left) {
   const Duration step = std::min(left, home_.limits.slow_client_grace);
   timer_.start(step, [this, rest = left - step] {
-    const std::uint64_t seats = home_.limits.http_connections;
-    if (rest > 0us && home_.seats.used() <= seats - seats / 8) return watch_idleness(rest);
+    if (rest > 0us && !is_crowded()) return watch_idleness(rest);
     stream_->finish_writing();
     seat_.release();  // At once, or all that are due in this turn would go.
     close();
   });
+}
+
+bool HttpConnection::is_crowded() const {
+  const std::uint64_t seats = home_.limits.http_connections;
+  return home_.seats.used() > seats - seats / 8;
 }
 
 // ---- Reading
@@ -216,6 +220,7 @@ void HttpConnection::dispatch() {
   home_.loop.paced().pause_until(home_.intake.enter(now));
   request.arrived = std::min(read_at_ - waited_, now - since_last_input(stream_->socket()));
   request.given_up = given_up_ = std::make_shared<std::atomic<bool>>();
+  request.crowds_node = std::exchange(is_new_, false) && is_crowded();
   if (input_ended_) sound();
   parser_.reset();
   // The body counts until its answer, even if the client has gone.
@@ -254,6 +259,8 @@ bool HttpConnection::reserve_answer(std::uint64_t size_bytes) {
 void HttpConnection::respond(HttpResponse response) {
   if (!reserve_answer(response.body.size()))
     response = transport_refusal({Code::unavailable, "overloaded", "this node has too many large answers to send"});
+  // The last eighth of the connections is for those who are being served.
+  if (response.status == 503 && is_crowded()) keep_alive_ = false;
   given_up_.reset();
   timer_.cancel();
   parser_.reset();

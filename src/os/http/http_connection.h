@@ -65,6 +65,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   void resume_reading();
   void await_request();
   void watch_idleness(Duration left);
+  bool is_crowded() const;
   void watch_rate(std::uint64_t moved_before_bytes);
   std::uint64_t moved_bytes() const;
   void close();
@@ -78,6 +79,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Timer timer_;
   State state_ = State::idle;
   Welcome welcome_ = Welcome::to_stay;
+  bool is_new_ = true;       // No request of it has reached the handler.
   bool input_held_ = false;  // Bytes have arrived that must wait for the handler.
   bool input_ended_ = false;
   bool pipelined_ = false;  // The current request came before the last was answered.
