@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
+// The kernel dates a request by its tick. A refusal that came that much before the client's deadline would be retried.
+constexpr Duration kKernelTick = 4ms;
 // Each read holds a whole body, at its group's leader and here, before its size is known. So a node has this many out
 // in a group, which is at most 48 MiB in all with the usual pieces, and the others wait for their turn.
 constexpr std::size_t kMostReadsOfAGroup = 2;
@@ -96,13 +98,17 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
                  .is_call = true,
                  .route = std::move(route)});
   admission_.arrive(key, number, time_left, lot);
+  if (const auto waiting = pending_.find(number); waiting != pending_.end() && waiting->second.state == State::waiting)
+    give_up_at(number, waiting->second, now + time_left + kKernelTick);
 }
 
 void Calls::read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout) {
   const Instant deadline = env_.loop.now() + timeout.value_or(env_.limits.default_deadline);
   const Number number = ++last_number_;
   auto then = [done = std::move(done)](CallOutcome outcome) mutable { done(std::move(outcome.result)); };
-  enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then), State::waiting}).reader = reader;
+  Pending& pending = enter(number, {{.group = id.group, .wish = id}, deadline, std::move(then), State::waiting});
+  pending.reader = reader;
+  give_up_at(number, pending, deadline);
   reads_[id.group].line.emplace(reader, number);
   move_reads(id.group);
 }
@@ -153,7 +159,6 @@ void Calls::watch_soon() {
 }
 
 Calls::Pending& Calls::enter(Number number, Pending&& pending) {
-  pending.timer = env_.loop.start_timer(pending.deadline - env_.loop.now(), [this, number] { give_up(number); });
   watch_soon();
   pending.latest_try.number = number;
   return pending_.emplace_hint(pending_.end(), number, std::move(pending))->second;
@@ -170,6 +175,7 @@ void Calls::on_decision(Number number, std::optional<Priority> priority) {
   if (!priority) return give_up(number);
   Pending& pending = pending_.at(number);
   auto& start = std::get<StartCall>(pending.message.wish);
+  give_up_at(number, pending, pending.deadline);
   start.priority.set(env_.level, *priority);
   if (start.request.idempotency_key) start.key = key_of(start.request);
   if (!start.key) start.forwarding = {env_.loop.random(), number};
@@ -299,6 +305,11 @@ void Calls::review_tries() {
     TH_PROBE("call_forwarded_again");
     forward(number, pending_.at(number));
   }
+}
+
+void Calls::give_up_at(Number number, Pending& pending, Instant at) {
+  if (pending.timer != 0) env_.loop.cancel_timer(pending.timer);
+  pending.timer = env_.loop.start_timer(std::max(at - env_.loop.now(), 0us), [this, number] { give_up(number); });
 }
 
 void Calls::give_up(Number number) {

@@ -260,7 +260,8 @@ void HttpConnection::respond(HttpResponse response) {
   if (!reserve_answer(response.body.size()))
     response = transport_refusal({Code::unavailable, "overloaded", "this node has too many large answers to send"});
   // The last eighth of the connections is for those who are being served.
-  if (response.status == 503 && is_crowded()) keep_alive_ = false;
+  gives_way_ = response.status == 503 && given_up_ && is_crowded();
+  keep_alive_ &= !gives_way_;
   given_up_.reset();
   timer_.cancel();
   parser_.reset();
@@ -290,6 +291,7 @@ void HttpConnection::responded() {
   if (!keep_alive_) {
     state_ = State::lingering;
     stream_->finish_writing();
+    if (gives_way_ && !input_held_) return close();  // Its request has been read whole.
     stream_->set_reading(true);
     return timer_.start(home_.limits.slow_client_grace, [this] { close(); });
   }

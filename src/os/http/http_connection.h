@@ -94,6 +94,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   bool sounded_ = false;                         // The start of the response has been sent.
   bool head_only_ = false;
   bool keep_alive_ = false;
+  bool gives_way_ = false;  // To another connection, since the handler has refused it on a crowded node.
   std::uint64_t response_bytes_ = 0;
 };
 

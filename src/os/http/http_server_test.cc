@@ -30,6 +30,7 @@ class Echo final : public HttpHandler {
     HttpResponse response{.headers = request.headers, .body = "[" + request.target + request.body + "]"};
     if (request.target == "/split") response.headers = {{"X-Text", "a\r\nSet-Cookie: b"}, {"X-Fine", "c"}};
     if (request.target == "/large") response.body = Bytes(64_MiB, 'x');
+    if (request.target == "/refuse") response = {.status = 503, .body = request.crowds_node ? "crowded" : "roomy"};
     respond(std::move(response));
   }
 
@@ -258,6 +259,22 @@ TEST_P(Http, ConnectionsBeyondTheLimitGetOneAnswerAndFurtherOnesAreRefusedUntilO
   }
   ASSERT_TRUE(reaches("http_connections 0"));
   EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), EndsWith("[/]"));
+}
+
+TEST_P(Http, OnACrowdedNodeANewConnectionSaysSoAndARefusedOneEnds) {
+  limits.http_connections = 16;
+  limits.slow_client_grace = 1h;
+  start();
+  const std::string refused = "GET /refuse HTTP/1.1\r\nHost: h\r\n\r\n";
+  EXPECT_THAT(exchange(refused), AllOf(EndsWith("roomy"), Not(HasSubstr("Connection: close"))));
+  ASSERT_TRUE(reaches("http_connections 0"));
+  std::deque<RawSocket> others;
+  while (others.size() < 14) others.emplace_back(port);
+  RawSocket newcomer(port);
+  newcomer.send(refused);
+  EXPECT_THAT(newcomer.read(), AllOf(EndsWith("crowded"), HasSubstr("Connection: close")));
+  EXPECT_TRUE(reaches("http_connections 14")) << "its client has not closed it";
+  EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), Not(HasSubstr("Connection: close")));
 }
 
 TEST_P(Http, IdleConnectionsLeaveAnEighthOfTheSeatsFree) {
