@@ -122,6 +122,8 @@ class Raft {
   LogIndex applicable() const { return commits_before_own_sync_ ? commit_ : std::min(commit_, durable_); }
   // A read that starts now must wait for this entry.
   LogIndex read_index() const { return std::max(commit_, term_start_); }
+  // A leader's first entry of its term, which comes after all that earlier leaders have committed.
+  LogIndex term_start() const { return term_start_; }
   bool may_change_members() const { return leading() && commit_ >= std::max(term_start_, log_.configuration().index); }
   // Takes one step of next_members().
   void change_members(Membership members);

@@ -585,6 +585,27 @@ TEST_F(Cases, AFenceTurnsToAnotherPeerWhenTheFirstIsLate) {
   }
 }
 
+TEST_F(Cases, AFenceForWhatWasAcknowledgedWaitsForABacklogOnlyAfterItsDeadline) {
+  const auto passes = [this] {
+    const auto fence = [this](auto done) {
+      nodes[A].fence({kGroup}, 100ms, done, Majority::asked_here, Reach::acknowledged);
+    };
+    return nodes.world.await<std::vector<Fenced>>(fence).front().passed;
+  };
+  ASSERT_TRUE(nodes.fence(A).passed);
+  host(A).stall(Pool::apply);
+  bool acknowledged = false;
+  nodes[A].propose(kGroup, "one", [&](const auto&) { acknowledged = true; }, false, nodes.now(A) + 300ms);
+  nodes.world.run_for(100ms);
+  EXPECT_TRUE(passes());
+  EXPECT_FALSE(acknowledged);
+  nodes.world.run_for(200ms);
+  EXPECT_FALSE(passes());
+  host(A).stall(Pool::apply, false);
+  EXPECT_TRUE(passes());
+  EXPECT_TRUE(nodes.machine(A)->has("one"));
+}
+
 TEST_F(Cases, AFenceWaitsUntilWhatWasCommittedIsApplied) {
   host(A).stall(Pool::apply);
   nodes[A].propose(kGroup, "one", [](const auto&) {});

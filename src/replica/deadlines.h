@@ -7,9 +7,9 @@
 
 namespace th::replica {
 
-// When the senders of a leader's uncommitted entries give up on them.
+// When the senders of a leader's unapplied entries give up on them.
 //
-// A leader cannot take back what it has logged. Say entry 8 is due at 200 ms and is still not committed at 300 ms. A
+// A leader cannot take back what it has logged. Say entry 8 is due at 200 ms and is still not applied at 300 ms. A
 // read that went ahead without it would tell its sender that it had failed, and it could commit all the same. So such a
 // read waits for entry 8. A read at 100 ms does not.
 class Deadlines {

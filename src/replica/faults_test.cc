@@ -99,13 +99,15 @@ class FaultyRun {
   void read() {
     for (const NodeId node : all_) {
       if (!running(node)) continue;
-      nodes_[node].fence(groups_, 300ms, [this, node, due = latest_places()](const std::vector<Fenced>& outcomes) {
+      auto check = [this, node, due = latest_places()](const std::vector<Fenced>& outcomes) {
         for (std::size_t which = 0; which < groups_.size(); ++which) {
           const auto machine = nodes_.machine(node, groups_[which]);
           if (!outcomes[which].passed || !machine) continue;
           EXPECT_GE(machine->commands().size(), due[which]) << "a stale read on node " << node.value;
         }
-      });
+      };
+      for (const Reach reach : {Reach::committed, Reach::acknowledged})
+        nodes_[node].fence(groups_, 300ms, check, Majority::asked_here, reach);
     }
   }
 

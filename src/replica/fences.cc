@@ -61,7 +61,7 @@ void Fences::choose_first_voters(const std::vector<GroupId>& led) {
 }
 
 void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
-                   Majority majority) {
+                   Majority majority, Reach reach) {
   refresh_quorums();
   const std::uint64_t round = majority == Majority::witnessed ? 0 : peers_.round();
   const Instant now = env_.loop.now();
@@ -69,10 +69,12 @@ void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::
   outcomes.reserve(groups.size());
   for (const GroupId group : groups) {
     const Standing& standing = groups_.standing(group);
-    outcomes.push_back({false, standing.hint, standing.read_index});
+    const bool spares_backlog = reach == Reach::acknowledged && standing.read_index;
+    outcomes.push_back(
+        {false, standing.hint, spares_backlog ? std::max(standing.term_start, standing.applied) : standing.read_index});
     if (standing.read_index && standing.overdue_at <= now) {
       TH_PROBE("replica.fence_awaits_overdue");
-      outcomes.back().index = std::max(standing.read_index, groups_.find(group)->deadlines.last_overdue(now));
+      outcomes.back().index = std::max(outcomes.back().index, groups_.find(group)->deadlines.last_overdue(now));
     }
     if (!standing.read_index || round == 0) continue;
     const Quorum& quorum = quorums_[group.value];

@@ -13,13 +13,14 @@ namespace th::replica {
 //
 // A fence notes the next round, which no message has carried yet, and each group's term and read index. A group passes
 // once it has applied that index and enough of its voters confirm its claim in an echo of that round or a later one.
-// The read index covers what is committed, and any entry whose sender has given up on it: see Deadlines.
+// The read index covers what is in its Reach, and any entry whose sender has given up on it: see Deadlines.
 // Which voters confirm which claims is worked out only when that changes, so a fence reads two short rows a group.
 class Fences {
  public:
   Fences(Env& env, Groups& groups, Peers& peers) : env_(env), groups_(groups), peers_(peers), timer_(env.loop) {}
 
-  void start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done, Majority majority);
+  void start(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done, Majority majority,
+             Reach reach);
   const Bytes& testify(const Store& store);
   // Asks for the echoes that new fences need, and ends the fences that are decided.
   void end_turn();

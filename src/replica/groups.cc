@@ -39,13 +39,16 @@ void Groups::touch(Replica& replica) {
   if (replica.health == Health::leaving) return;
   const raft::Raft& raft = replica.raft;
   if (std::exchange(replica.shape, raft.shape()) != raft.shape()) ++shape_;
-  raft.leading() ? replica.deadlines.forget_through(raft.commit()) : replica.deadlines.clear();
+  const LogIndex shown =
+      replica.health == Health::ready && replica.applied >= replica.restored_at ? replica.applied : LogIndex();
+  raft.leading() ? replica.deadlines.forget_through(shown) : replica.deadlines.clear();
   replica.passing_on &= raft.transferring();
   standings_[replica.id.value] = {
       .hint = {replica.passing_on ? NodeId() : raft.leader().node, raft.term()},
       .read_index =
           raft.leading() && !replica.passing_on && replica.health != Health::damaged ? raft.read_index() : LogIndex(),
-      .applied = replica.health == Health::ready ? replica.applied : LogIndex(),
+      .term_start = raft.term_start(),
+      .applied = shown,
       .overdue_at = replica.deadlines.earliest()};
   if (std::exchange(replica.dirty, true)) return;
   touched_.push_back(replica.shared_from_this());

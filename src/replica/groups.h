@@ -64,6 +64,7 @@ struct Replica : std::enable_shared_from_this<Replica> {
   std::shared_ptr<StateMachine> machine;
   Health health = Health::restoring;
   LogIndex applied;
+  LogIndex restored_at;  // The commit index when the machine last started again. Readers may have seen all of that.
   bool queued_urgent = false;
   bool queued_patient = false;
   bool applying = false;  // Pool::apply has the machine.
@@ -97,8 +98,9 @@ struct Replica : std::enable_shared_from_this<Replica> {
 // What routing and fences read of a group, packed so that a walk over many stays in the cache.
 struct Standing {
   LeaderHint hint;
-  LogIndex read_index;                  // Set only on a leader whose machine is sound.
-  LogIndex applied;                     // Zero while the machine is not ready.
+  LogIndex read_index;  // Set only on a leader whose machine is sound.
+  LogIndex term_start;
+  LogIndex applied;  // Zero while the machine is not ready, or is behind what it had shown before a restore.
   Instant overdue_at = Instant::max();  // From then on, a read must also look at Replica::deadlines.
 };
 

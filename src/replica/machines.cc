@@ -139,6 +139,7 @@ void Machines::finish_restore(Replica& replica, const Result<>& restored) {
   if (!restored) return recover(replica, restored.error());
   replica.recovering = false;
   replica.applied = replica.base.position.index;
+  replica.restored_at = replica.raft.commit();
   replica.health = replica.base.given_up ? Health::damaged : Health::ready;
   groups_.touch(replica);
 }

@@ -85,8 +85,8 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
 }
 
 void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
-                     Majority majority) {
-  parts_->fences.start(std::move(groups), patience, std::move(done), majority);
+                     Majority majority, Reach reach) {
+  parts_->fences.start(std::move(groups), patience, std::move(done), majority, reach);
 }
 
 const Bytes& Replicas::testify() { return parts_->fences.testify(parts_->store); }

@@ -56,6 +56,10 @@ struct Directory {
 // Who sees to the majority of a fence. A `witnessed` fence is only half of one: see call/witnesses.h.
 enum class Majority : std::uint8_t { asked_here, witnessed };
 
+// What a fence waits for to be applied, beside what is overdue. A command is acknowledged only once its leader has
+// applied it, so a read that must see no more than that need not wait for a backlog, as of another table's load.
+enum class Reach : std::uint8_t { committed, acknowledged };
+
 // The outcome of a fence for one group.
 struct Fenced {
   bool passed = false;
@@ -92,12 +96,12 @@ class Replicas {
   void propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve = false,
                Instant deadline = Instant::max());
 
-  // The fence. A group passes if this node has applied all that was committed or overdue when fence() was called,
+  // The fence. A group passes if this node has applied all that was in reach or overdue when fence() was called,
   // including an entry of its own term, and a majority of its latest voters, asked after that, knew no higher term.
   // Fences of one turn share one message a peer. `done` gets one outcome a group, in order, as soon as all are decided;
   // groups still undecided after `patience` fail.
   void fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
-             Majority majority = Majority::asked_here);
+             Majority majority = Majority::asked_here, Reach reach = Reach::committed);
   // This node's KnownTerms, encoded.
   const Bytes& testify();
 

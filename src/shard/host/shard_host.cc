@@ -136,7 +136,7 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
     }
     for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
   };
-  replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced), majority);
+  replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced), majority, Reach::acknowledged);
 }
 
 void ShardHost::load_program(Accepted accepted) {
