@@ -6,15 +6,17 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from functools import partial
 
+import bulk_work
 import risk_sources
 from confinement import forget_pages
 from local_cluster import BENCH, Load, execute
 from peak_scenarios import BETWEEN_STAGES_S, STUTTER_S, Report, describe, recovery
 from pinned_cluster import Pinned
-from storms import storm
+from storms import STORMS, Storm, run_storm
 
 HEDGE_MS = 400
 LONGEST_S = 4000  # allows a gateway an hour away
@@ -197,15 +199,20 @@ def deploy(change: Callable[[str], str], cluster: Pinned) -> str:
 
 
 def greedy_neighbour(cluster: Pinned) -> str:
-    cluster.cli("principal", "put", "greedy", "--call", "risk")
-    command = [cluster.tallyhost, "token", "create", "greedy", "--dir", cluster.folder]
-    with at_peak(cluster, "--greedy-token", subprocess.check_output(command, text=True).strip()) as load:
+    with at_peak(cluster, "--greedy-token", cluster.token_of("greedy", "--call", "risk")) as load:
         pass
     return f"{outcome(load.report)}; the neighbour got {load.report['greedy']}"
 
 
-def overload(factor: int, retries: bool, cluster: Pinned) -> str:
-    return storm(cluster, traffic(cluster), factor, retries)
+def beside(work: Callable[[Pinned], contextlib.AbstractContextManager[Counter[str]]], cluster: Pinned) -> str:
+    beginning = work(cluster)
+    with at_peak(cluster) as load, beginning as outcomes:
+        time.sleep(LONG_FAULT_S)
+    return f"{outcome(load.report)}; the others got {dict(outcomes)}"
+
+
+def overload(storm: Storm, cluster: Pinned) -> str:
+    return run_storm(cluster, storm, traffic(cluster))
 
 
 def gateway_away(cluster: Pinned) -> str:
@@ -251,10 +258,9 @@ OF_ONE_HOST: Scenarios = {
     "deploy_text": partial(deploy, risk_sources.with_new_text),
     "deploy_row": partial(deploy, risk_sources.with_new_row),
     "greedy_neighbour": greedy_neighbour,
-    "3x": partial(overload, 3, False),
-    "3x_retries": partial(overload, 3, True),
-    "10x": partial(overload, 10, False),
-    "10x_retries": partial(overload, 10, True),
+    "analysts": partial(beside, bulk_work.analysts),
+    "bulk_load": partial(beside, bulk_work.load),
+    **{name: partial(overload, storm) for name, storm in STORMS.items()},
 }
 OF_A_RACK: Scenarios = OF_ONE_HOST | {
     "kill_host": partial(kill, busiest_host),

@@ -179,9 +179,14 @@ class Cluster:
         execute(self.tallyhost, "build", folder, cores=self.args.driver_cores)
         return folder / "risk.wasm"
 
-    def deploy_risk(self) -> None:
+    def token_of(self, principal: str, *rights: str) -> str:
+        self.cli("principal", "put", principal, *rights)
+        command = [self.tallyhost, "token", "create", principal, "--dir", self.folder]
+        return subprocess.check_output(command, text=True).strip()
+
+    def deploy_risk(self, *options: str) -> None:
         strings = self._read("tallybench.json")["ledger"].get("string_ids")
-        self.cli("deploy", self.build_risk() if strings else self.risk_service)
+        self.cli("deploy", self.build_risk() if strings else self.risk_service, *options)
 
     def warm_up(self, rate: int) -> None:
         """Fills the caches, which a load or a restart leaves empty."""
@@ -216,12 +221,12 @@ class Cluster:
     def send_signal(self, node: int, number: int) -> None:
         os.kill(self._read("cluster.json")["nodes"][node - 1]["pid"], number)
 
-    def request(self, path: str, body: Any = None, node: int = 1, **headers: str) -> Any:
+    def request(self, path: str, body: Any = None, node: int = 1, method: str | None = None, **headers: str) -> Any:
         file = self._read("cluster.json")
         headers = {name.replace("_", "-"): value for name, value in headers.items()}
-        headers |= {"Authorization": f"Bearer {file['token']}", "Content-Type": "application/json"}
-        data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(file["nodes"][node - 1]["url"] + path, data, headers)
+        headers = {"Authorization": f"Bearer {file['token']}", "Content-Type": "application/json"} | headers
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        request = urllib.request.Request(file["nodes"][node - 1]["url"] + path, data, headers, method=method)
         tls = ssl.create_default_context(cafile=file["ca"]) if file.get("ca") else None
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
         return opener.open(request, timeout=PATIENCE_S)

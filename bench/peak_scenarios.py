@@ -190,7 +190,7 @@ def deploys(cluster: Cluster) -> str:
 
 
 def refusals(cluster: Cluster) -> Counter[str]:
-    causes = ("backlog", "running_calls", "early_retry")
+    causes = ("backlog", "running_calls")
     return Counter({cause: round(cluster.total(f'coordinator_refusals_total{{cause="{cause}"}}')) for cause in causes})
 
 

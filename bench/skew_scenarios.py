@@ -23,7 +23,7 @@ def slow_shards(args: argparse.Namespace, driver: Path, folder: Path) -> str:
         """The call's time and its median shard's, in milliseconds."""
         start = time.monotonic()
         headers = {"Tallyhost_Receipt": "full", "Tallyhost_Deadline_Ms": str(deadline_ms)}
-        with cluster.request("/services/spin/run", {"turns": turns}, 1, **headers) as response:
+        with cluster.request("/services/spin/run", {"turns": turns}, 1, None, **headers) as response:
             call_ms, call_id = 1000 * (time.monotonic() - start), response.headers["Tallyhost-Call-Id"]
         with cluster.request(f"/v1/calls/{call_id}/receipt") as response:
             return call_ms, statistics.median(shard["run_us"] for shard in json.load(response)["partitions"]) / 1000

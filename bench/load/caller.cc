@@ -66,14 +66,30 @@ Caller::FlightPtr Caller::begin(const Call& call, int64_t scheduled_us) {
                                                 .timed = scheduled_us >= 0});
   auto request = std::make_shared<Request>(
       Request{.path = traffic_->is_query(call) ? "/v1/query" : call.path(), .body = traffic_->body(call)});
-  request->headers =
-      fmt::format("Idempotency-Key: {:x}-{}\r\nTallyhost-Deadline-Ms: {}\r\n", key_prefix_, keys_, policy_.deadline_ms);
+  request->headers = headers_of_last_key();
+  const size_t principals = std::max<size_t>(policy_.tokens.size(), 1);
+  if (!policy_.tokens.empty()) request->token = policy_.tokens[keys_ % principals];
+  if (!policy_.services.empty() && !traffic_->is_query(call)) {
+    const std::string& service = policy_.services[keys_ / principals % policy_.services.size()];
+    request->path = fmt::format("/services/{}/{}", service, call.route_name());
+  }
   auto flight = std::make_shared<Flight>(Flight{.record = &record, .request = std::move(request)});
   attempt(flight);
   return flight;
 }
 
+std::string Caller::headers_of_last_key() const {
+  return fmt::format("Idempotency-Key: {:x}-{}\r\nTallyhost-Deadline-Ms: {}\r\n", key_prefix_, keys_,
+                     policy_.deadline_ms);
+}
+
 void Caller::attempt(const FlightPtr& flight) {
+  if (policy_.new_keys && flight->record->attempts > 0) {
+    auto request = std::make_shared<Request>(*flight->request);
+    ++keys_;
+    request->headers = headers_of_last_key();
+    flight->request = std::move(request);
+  }
   ++flight->record->attempts;
   ++flight->outstanding;
   flight->node = client_.pick(flight->node);
@@ -82,7 +98,7 @@ void Caller::attempt(const FlightPtr& flight) {
 }
 
 void Caller::arm_hedge(const FlightPtr& flight) {
-  if (policy_.hedge_ms == 0 || flight->hedges++ == kMaxHedges) return;
+  if (policy_.hedge_ms == 0 || policy_.new_keys || flight->hedges++ == kMaxHedges) return;
   client_.at(now_us() + (policy_.hedge_ms * kMillisecondUs), [this, flight] {
     if (flight->ended) return;
     client_.shun(flight->node);

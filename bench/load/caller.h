@@ -9,8 +9,11 @@ struct CallPolicy {
   int64_t deadline_ms = 800;
   int64_t hedge_ms = 0;  // 0: never
   bool retry_refusals = false;
-  bool foreign_writes = false;  // another process writes the ledger's later rows
-  double foreign_rows_s = 0;    // the rate at which the present is taken to move meanwhile
+  bool new_keys = false;              // each attempt has its own, so no call is hedged
+  std::vector<std::string> tokens;    // of the principals who take turns to call, if not the target's
+  std::vector<std::string> services;  // names of the risk service that take turns, if not `risk`
+  bool foreign_writes = false;        // another process writes the ledger's later rows
+  double foreign_rows_s = 0;          // the rate at which the present is taken to move meanwhile
 };
 
 // Makes calls and records what comes back. It belongs to one thread.
@@ -41,6 +44,7 @@ class Caller {
   using FlightPtr = std::shared_ptr<Flight>;
 
   FlightPtr begin(const Call& call, int64_t scheduled_us);
+  std::string headers_of_last_key() const;
   void attempt(const FlightPtr& flight);
   void arm_hedge(const FlightPtr& flight);
   void handle(const FlightPtr& flight, Response response);

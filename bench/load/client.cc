@@ -180,8 +180,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void write() {
     head_ = fmt::format(
         "{} {} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {}\r\nContent-Type: {}\r\nContent-Length: {}\r\n{}\r\n",
-        request_->method, request_->path, node_->authority, pool_->token, request_->content_type, request_->body.size(),
-        request_->headers);
+        request_->method, request_->path, node_->authority, request_->token.empty() ? pool_->token : request_->token,
+        request_->content_type, request_->body.size(), request_->headers);
     const std::array<asio::const_buffer, 2> parts = {asio::buffer(head_), asio::buffer(request_->body)};
     connection_->with_stream([&](auto& stream) {
       // A server may refuse a large body early and close. The read then finds the refusal, or fails too.

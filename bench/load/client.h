@@ -20,6 +20,7 @@ struct Request {
   std::string content_type = "application/json";
   std::string headers;  // further lines, each ending in CRLF
   std::string body;
+  std::string token;  // in place of the target's
 };
 
 struct Response {

@@ -145,6 +145,9 @@ void add_driver_options(CLI::App& app, Arguments& args) {
   app.add_option("--hedge-ms", run.policy.hedge_ms, "Repeat a call on another node after this silence; 0 is never")
       ->check(CLI::Range(0, 600'000));
   app.add_flag("--retry-refusals", run.policy.retry_refusals, "Retry a refused call at once, until its deadline");
+  app.add_flag("--new-keys", run.policy.new_keys, "Give each retry a key of its own, and hedge no call");
+  app.add_option("--call-tokens", run.policy.tokens, "Of principals who take turns to make the calls")->delimiter(',');
+  app.add_option("--services", run.policy.services, "Names of the risk service that take turns")->delimiter(',');
   app.add_flag("--foreign-writes", run.policy.foreign_writes, "Write nothing, and allow for another driver's writes");
   app.add_option("--check", run.check.sample, "Answers a class to check; 0 is all");
   app.add_option("--exact", run.check.exact, "Unraced answers a class to compare in full; 0 is all");

@@ -233,6 +233,34 @@ def test_refusals_are_misses_and_the_schedule_is_followed(bench, cluster):
     assert report["overall"]["misses"] == {"unavailable/overloaded": low + high}
 
 
+@pytest.mark.parametrize("new_keys", [False, True])
+def test_a_refused_call_is_retried_under_its_key_or_a_new_one(bench, cluster, new_keys):
+    cluster.nodes[0].fault = "refuse"
+    options = [
+        "--rate",
+        50,
+        "--seconds",
+        1,
+        "--warmup",
+        0,
+        "--min-exact",
+        0,
+        "--write-rate",
+        0,
+        "--deadline-ms",
+        30_000,
+    ]
+    overall = bench("run", *CALLS, *options, "--retry-refusals", *["--new-keys"] * new_keys)["overall"]
+    assert overall["attempts"] > overall["offered"] == overall["on_time"]
+    assert len({key for key, _ in cluster.attempts}) == overall["attempts" if new_keys else "offered"]
+
+
+def test_principals_take_turns_to_call(bench):
+    options = ["--rate", 50, "--seconds", 1, "--warmup", 0, "--min-exact", 0, "--deadline-ms", 30_000, "--threads", 1]
+    overall = bench("run", *CALLS, *options, "--call-tokens", "secret,unknown")["overall"]
+    assert overall["misses"] == {"unauthenticated/token": pytest.approx(overall["offered"] / 2, abs=1)}
+
+
 def test_goodput_is_zero_when_every_call_is_refused(bench, cluster):
     for node in cluster.nodes:
         node.fault = "refuse"
