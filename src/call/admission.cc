@@ -25,6 +25,9 @@ constexpr int kSamplesInACost = 32;
 // A call is due later by this many times its cost, so that cheap calls pass expensive ones on the hosts too.
 constexpr int kDelayForCost = 4;
 
+// Of the usual one. The rest is room for spikes, and in a lasting overload would only lengthen the queues of loops,
+// which writes and other principals share.
+constexpr double kTargetInAnOverload = 0.75;
 // Calls that start together end together, and such a batch makes a long turn of a full loop, for which writes and
 // refusals wait. So in an overload they start at most this much faster than a full window turns over, as in TCP.
 constexpr double kPacingGain = 1.25;
@@ -269,7 +272,8 @@ void Admission::end(Call& call, const Ending& ending) {
   }
   call.lane.line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
   learn(kind, ending);
-  window.finish(call.claim, took, ending.work, kind.cost);
+  const double patience = is_overloaded(call.lane, call.principal) ? kTargetInAnOverload : 1;
+  window.finish({call.claim.cost, scaled(call.claim.target, patience)}, took, ending.work, kind.cost);
   set_quick(call.lane, kind, 2 * took < call.claim.target);
   kind.finished_at = now;
   if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {

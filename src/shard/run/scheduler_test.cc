@@ -28,6 +28,16 @@ class SchedulerTest : public testing::Test {
     });
   }
 
+  // As the door expects it.
+  void submit_call(FlowId flow, char mark, Duration due_in, Duration cost) {
+    Order order;
+    order.priority.set(3, {(800ms - due_in).count(), static_cast<std::uint32_t>(cost.count())});
+    scheduler_.submit(flow, {order, Instant(800ms)}, {}, back, [this, mark, cost] {
+      fake::Cpu::spend(cost);
+      ended_ += mark;
+    });
+  }
+
   // Tasks of a process that ends would outlive the scheduler.
   void TearDown() override { world_.run_for(1h); }
 
@@ -44,6 +54,33 @@ TEST_F(SchedulerTest, RunsNewWorkInOrderAndStartedWorkBesideIt) {
   world_.run_for(1s);
   EXPECT_EQ(ended_, "Fabcd");
   EXPECT_EQ(scheduler_.idle_workers(), 1U);
+}
+
+TEST_F(SchedulerTest, RunsTheTasksOfCallsInTheOrderInWhichTheyAreDueWhateverTheirFlows) {
+  for (const char mark : {'c', 'e', 'a', 'd', 'b'})
+    submit_call(flow_of(mark % 2 == 0 ? kAnn : kBob, "risk", 0), mark, (mark - 'a') * 10ms, 30ms);
+  world_.run_for(1s);
+  EXPECT_EQ(ended_, "abcde");
+}
+
+TEST_F(SchedulerTest, TheLongCallsOfManyPrincipalsLeaveAThreadToACheapOneThatIsDueLater) {
+  for (std::uint32_t analyst = 10; analyst < 60; ++analyst)
+    submit_call(flow_of(PrincipalId(analyst), "sql", 0), 'D', 0ms, 60ms);
+  world_.run_for(100ms);
+  EXPECT_EQ(scheduler_.queueing_delay(), 0us);
+  submit_call(flow_, 'a', 400ms, 1ms);
+  world_.run_for(10ms);
+  EXPECT_EQ(ended_, "Da");
+}
+
+TEST_F(SchedulerTest, CallsLeaveOtherWorkItsShareAndReportTheirDelay) {
+  for (int count = 0; count < 1000; ++count) {
+    submit_call(flow_, 'a', 0ms, 1ms);
+    submit(flow_of(kBob, "risk", 0), back, 'b');
+  }
+  world_.run_for(900ms);
+  EXPECT_NEAR(static_cast<double>(std::ranges::count(ended_, 'b')), 450, 20);
+  EXPECT_NEAR(scheduler_.queueing_delay() / 1.0ms, 900, 5);
 }
 
 TEST_F(SchedulerTest, CountsUpkeepApart) {
