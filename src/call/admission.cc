@@ -11,6 +11,8 @@ namespace {
 
 // An overload is not over until the calls that it has refused are due to come back. Retry-After can say no less.
 constexpr Duration kRetryAfter = 1s;
+// Half of the default deadline, so a client that retries at once makes two attempts at most.
+constexpr Duration kShortestHold = 400ms;
 constexpr Duration kLongestPromptDeadline = 2s;
 // A stall builds up a line of at most this many windows, since its calls have no more time.
 constexpr int kWindowsInABacklog = 3;
@@ -103,11 +105,12 @@ void Admission::arrive(Key key, Number number, Duration time_left, std::uint32_t
   const Window::Claim claim{
       std::min(kind.cost, limits.call_wait_target),
       scaled(limits.call_wait_target, std::min(1.0, time_left * 1.0 / Limits().default_deadline))};
-  Call& call = calls_.emplace(number, Call{number, principal, lane, kind, claim, now + time_left}).first->second;
+  Call& call = calls_.emplace(number, Call{number, principal, lane, kind, claim, now, now + time_left}).first->second;
   if ((lane.line.empty() && has_room(lane)) || may_pass(call)) return start(call);
   join_line(call, lot);
   // Each keeps a connection, and the rest of those are for running calls, writes, health checks and newcomers.
-  if (held_calls() > limits.http_connections - limits.http_connections / 4) shed_one();
+  while (held_calls() > limits.http_connections - limits.http_connections / 8 && shed_one()) {
+  }
 }
 
 // Refusals alone prove no overload: a window that one has shut holds back most of each batch on an idle cluster too.
@@ -223,9 +226,14 @@ void Admission::free_a_connection() {
   if (held_calls() > env_.limits.http_connections / 8) shed_one();
 }
 
-void Admission::shed_one() {
+// Its client may well come straight back, so a call that has not waited long stays, and new connections wait instead.
+bool Admission::shed_one() {
   const FairLine& longer = prompt_.line.size() >= patient_.line.size() ? prompt_.line : patient_.line;
-  decided_(hopeless_.empty() ? longer.first_to_shed() : *hopeless_.begin(), std::nullopt);
+  const Number oldest = std::min(longer.empty() ? UINT64_MAX : longer.first_to_shed(),
+                                 hopeless_.empty() ? UINT64_MAX : *hopeless_.begin());
+  if (env_.loop.now() - calls_.at(oldest).arrived < kShortestHold) return false;
+  decided_(oldest, std::nullopt);
+  return true;
 }
 
 // ---- Ending

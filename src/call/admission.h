@@ -57,7 +57,7 @@ class Admission {
     Duration cpu{};
     Duration host_queue{};  // and the longest queueing delay that a host reported.
   };
-  // Hears once of each call, unless that leaves first: that it starts, or with nothing, that it is refused at once for
+  // Hears once of each call, unless that leaves first: that it starts, or with nothing, that it is refused early for
   // want of connections. That may be from inside any method, and it may call them again.
   using Decided = Fn<void(Number, std::optional<Priority>)>;
 
@@ -72,7 +72,7 @@ class Admission {
   void leave(Number number, Ending ending);
   // To be called every few milliseconds while any call is open.
   void review();
-  // Refuses one waiting call at once, if they take a good part of the node's connections.
+  // Refuses a call that has waited long, if waiting calls take a good part of the node's connections.
   void free_a_connection();
 
  private:
@@ -110,6 +110,7 @@ class Admission {
     Lane& lane;
     Kind& kind;
     Window::Claim claim;
+    Instant arrived;
     Instant deadline;
     FairLine::Entry entry;
     State state = State::waiting;
@@ -133,7 +134,7 @@ class Admission {
   void admit(Call& call);
   void move_line(Lane& lane);
   void move_past_line(Kind& kind);
-  void shed_one();
+  bool shed_one();
   void stop_counting(Call& call);
   void end(Call& call, const Ending& ending);
   static void learn(Kind& kind, const Ending& ending);

@@ -280,10 +280,11 @@ TEST_F(Door, ThePrincipalWithTheMostWaitingGivesUpItsOldestConnection) {
   const Admission::Key other(flow_of(PrincipalId(2), "risk", 0), kDeadline);
   for (int call = 0; call < 64; ++call) send(key_);
   for (int call = 0; call < 5; ++call) send(other);
-  admission_.free_a_connection();
   const Number oldest = last_ + 1;
-  for (int call = 0; call < 25; ++call) send(key_);
-  EXPECT_TRUE(shed_.empty());
+  for (int call = 0; call < 30; ++call) send(key_);
+  admission_.free_a_connection();
+  EXPECT_TRUE(shed_.empty()) << "none has waited long";
+  world_.run_for(400ms);
   send(other);
   admission_.free_a_connection();
   EXPECT_EQ(shed_, std::vector({oldest, oldest + 1}));

@@ -64,13 +64,17 @@ TEST_P(HeldRefusal, OfAFullCoordinatorIsAskedForOnce) {
   EXPECT_EQ(forwarded, 1);
 }
 
-TEST_P(HeldRefusal, TakesThreeQuartersOfTheConnectionsAtMost) {
+TEST_P(HeldRefusal, ComesAfterHalfOfTheDeadlineIfItsConnectionIsNeeded) {
   fill(kEntry, kBurst);
   world.limits().http_connections = 8;
   std::vector<Expected> calls(10);
+  const auto held = [&] { return std::ranges::count_if(calls, [](const Expected& it) { return !it->has_value(); }); };
   for (Expected& call : calls) call = send_new();
+  world.run_for(410ms);
+  EXPECT_EQ(held(), 10);
+  calls.push_back(send_new());
   world.run_for(50ms);
-  EXPECT_EQ(std::ranges::count_if(calls, [](const Expected& it) { return !it->has_value(); }), 6);
+  EXPECT_EQ(held(), 7);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, HeldRefusal, kScriptSeeds);

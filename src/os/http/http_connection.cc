@@ -45,7 +45,8 @@ void HttpConnection::await_request() {
 void HttpConnection::watch_idleness(Duration left) {
   const Duration step = std::min(left, home_.limits.slow_client_grace);
   timer_.start(step, [this, rest = left - step] {
-    if (rest > 0us && !is_crowded()) return watch_idleness(rest);
+    const std::uint64_t seats = home_.limits.http_connections;
+    if (rest > 0us && home_.seats.used() <= seats - seats / 8) return watch_idleness(rest);
     stream_->finish_writing();
     seat_.release();  // At once, or all that are due in this turn would go.
     close();
@@ -54,7 +55,7 @@ void HttpConnection::watch_idleness(Duration left) {
 
 bool HttpConnection::is_crowded() const {
   const std::uint64_t seats = home_.limits.http_connections;
-  return home_.seats.used() > seats - seats / 8;
+  return home_.seats.used() > seats - seats / 16;
 }
 
 // ---- Reading
@@ -259,7 +260,7 @@ bool HttpConnection::reserve_answer(std::uint64_t size_bytes) {
 void HttpConnection::respond(HttpResponse response) {
   if (!reserve_answer(response.body.size()))
     response = transport_refusal({Code::unavailable, "overloaded", "this node has too many large answers to send"});
-  // The last eighth of the connections is for those who are being served.
+  // The last connections are for those who are being served.
   gives_way_ = response.status == 503 && given_up_ && is_crowded();
   keep_alive_ &= !gives_way_;
   given_up_.reset();

@@ -13,6 +13,9 @@ std::uint64_t most_extra_connections(const Limits& limits) {
 // OpenSSL takes up to 140 KiB for a handshake that a few bytes have begun.
 constexpr std::size_t kMostHandshakes = 1024;
 constexpr Duration kUnsentPoll = 20ms;
+// Clients that are turned away come straight back. In the kernel's queue they cost nothing, and get the next free
+// seats.
+constexpr Duration kPauseWhenFull = 2ms;
 
 }  // namespace
 
@@ -63,6 +66,7 @@ void HttpServer::accept(Descriptor socket) {
   };
   using enum HttpConnection::Welcome;
   const HttpConnection::Welcome welcome = fits(0) ? to_stay : fits(1) ? for_one_request : none;
+  if (welcome != to_stay) listener_->pause(kPauseWhenFull);
   if (welcome == none && !fits(2)) return;
   HttpConnection::Home& home = homes_[++accepted_ % homes_.size()];
   auto serve = [&home, welcome, seat = std::move(seat)](EventLoop& from, std::unique_ptr<Stream> stream) mutable {
@@ -71,8 +75,9 @@ void HttpServer::accept(Descriptor socket) {
     });
   };
   if (doors_.empty()) {
+    const Instant last_input = io_.main().now() - since_last_input(socket.get());
     auto stream = std::make_unique<Stream>(std::move(socket), nullptr);
-    stream->date_from(listener_->waiting_since());
+    stream->date_from(last_input);
     return serve(io_.main(), std::move(stream));
   }
 

@@ -269,11 +269,11 @@ TEST_P(Http, OnACrowdedNodeANewConnectionSaysSoAndARefusedOneEnds) {
   EXPECT_THAT(exchange(refused), AllOf(EndsWith("roomy"), Not(HasSubstr("Connection: close"))));
   ASSERT_TRUE(reaches("http_connections 0"));
   std::deque<RawSocket> others;
-  while (others.size() < 14) others.emplace_back(port);
+  while (others.size() < 15) others.emplace_back(port);
   RawSocket newcomer(port);
   newcomer.send(refused);
   EXPECT_THAT(newcomer.read(), AllOf(EndsWith("crowded"), HasSubstr("Connection: close")));
-  EXPECT_TRUE(reaches("http_connections 14")) << "its client has not closed it";
+  EXPECT_TRUE(reaches("http_connections 15")) << "its client has not closed it";
   EXPECT_THAT(exchange("GET / HTTP/1.1\r\nHost: h\r\n\r\n"), Not(HasSubstr("Connection: close")));
 }
 

@@ -120,8 +120,7 @@ void Listener::start(Fn<void(Descriptor)> accepted) {
 }
 
 void Listener::on_ready(bool /*readable*/, bool /*writable*/) {
-  if (loop_.last_look() > left_some_at_) waiting_since_ = loop_.last_look();
-  for (int taken = 0; taken < 128; ++taken) {
+  for (int taken = 0; taken < 128 && !pause_.pending(); ++taken) {
     Descriptor connection(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (connection) {
       accepted_(std::move(connection));
@@ -130,11 +129,14 @@ void Listener::on_ready(bool /*readable*/, bool /*writable*/) {
     } else if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
       // The connection stays queued, so the loop would spin.
       log::warn("cannot accept connections: {}", std::generic_category().message(errno));
-      loop_.poller().forget(socket_.get());
-      return pause_.start(200ms, [this] { loop_.poller().watch(socket_.get(), *this, {}); });
+      return pause(200ms);
     }
   }
-  left_some_at_ = loop_.now();
+}
+
+void Listener::pause(Duration length) {
+  loop_.poller().forget(socket_.get());
+  pause_.start(length, [this] { loop_.poller().watch(socket_.get(), *this, {}); });
 }
 
 }  // namespace th

@@ -40,8 +40,8 @@ class Listener final : Poller::Watcher {
   Result<> listen();
   // Until this is called, connections wait in the kernel.
   void start(Fn<void(Descriptor)> accepted);
-  // The connection that is being accepted had not been made before this time.
-  Instant waiting_since() const { return waiting_since_; }
+  // Lets further connections wait in the kernel for so long.
+  void pause(Duration length);
 
  private:
   void on_ready(bool readable, bool writable) override;
@@ -50,8 +50,6 @@ class Listener final : Poller::Watcher {
   Descriptor socket_;
   Timer pause_;
   Fn<void(Descriptor)> accepted_;
-  Instant waiting_since_;
-  Instant left_some_at_;  // When a turn last ended before the queue was empty.
 };
 
 }  // namespace th

@@ -92,12 +92,15 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
 }
 
 // Clients must not be able to use up the descriptors that the log and the peers need.
-void fit_connections(Limits& limits) {
+void fit_connections(Limits& limits, NodeRole role) {
+  // It opens no blocks. This is for three lanes to each of a thousand peers, their handshakes, and its own files.
+  constexpr std::uint64_t kMostOtherFilesOfAGateway = 6144;
   const std::uint64_t files = raise_file_limit();
   reserve_descriptors(std::min(files, 2 * limits.http_connections));
-  if (limits.http_connections <= files / 2) return;
-  limits.http_connections = files / 2;
-  log::info("this process may open only {} files, so it takes {} connections from clients", files, files / 2);
+  const std::uint64_t most = files - std::min(files / 2, role == NodeRole::gateway ? kMostOtherFilesOfAGateway : files);
+  if (limits.http_connections <= most) return;
+  limits.http_connections = most;
+  log::info("this process may open only {} files, so it takes {} connections from clients", files, most);
 }
 
 [[noreturn]] void halt(const Error& cause) {
@@ -266,7 +269,7 @@ Result<> run_node(NodeConfig config) {
   set_hash_secret(to_hex(sign(stage->resources.credentials.secret, fmt::format("tallyhost hashes {}", config.id))));
 
   start_logging(config.id, config.log_level);
-  fit_connections(config.limits);
+  fit_connections(config.limits, config.role);
   const Result<> outcome = run_on(std::move(stage), config);
   if (outcome) log::info("stopped");
   finish_logging();
