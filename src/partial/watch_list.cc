@@ -1,5 +1,7 @@
 #include "partial/watch_list.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <algorithm>
 
 namespace th {
@@ -7,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kMostSeeds = 64;
 constexpr std::uint64_t kMostPilots = 4096;
+constexpr std::size_t kKeysOnTheStack = 2304;
 
 auto bad_list() { return fail(Code::corrupt, "bad_watch_list", "a list of watched keys is damaged"); }
 
@@ -81,11 +84,21 @@ void WatchList::place(std::span<const std::int64_t> keys, std::uint32_t* __restr
   }
 }
 
-std::uint32_t WatchList::place(std::string_view key) const {
-  const std::int64_t id = id_of(key);
-  std::uint32_t slot = 0;
-  place({&id, 1}, &slot);
-  return slot >= size_ || keys().bytes_key(slot) == key ? slot : size_ + bucket_of(id, bucket_bits_);
+// In passes, so that nothing branches on whether a key is watched.
+void WatchList::place(std::span<const std::string_view> keys, std::uint32_t* slots) const {
+  absl::FixedArray<std::int64_t, kKeysOnTheStack> ids(keys.size());
+  std::ranges::transform(keys, ids.begin(), [](std::string_view key) { return id_of(key); });
+  place(ids, slots);
+  absl::FixedArray<std::uint32_t, kKeysOnTheStack> matches(keys.size());
+  std::size_t count = 0;
+  for (std::uint32_t at = 0; at < keys.size(); ++at) {
+    matches[count] = at;
+    count += slots[at] < size_ ? 1 : 0;
+  }
+  // Users can make two keys have one id.
+  for (const std::uint32_t at : std::span(matches.data(), count)) {
+    if (this->keys().bytes_key(slots[at]) != keys[at]) slots[at] = size_ + bucket_of(ids[at], bucket_bits_);
+  }
 }
 
 }  // namespace th

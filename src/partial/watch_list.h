@@ -36,7 +36,7 @@ class WatchList {
   std::uint32_t buckets() const { return 1U << bucket_bits_; }
 
   void place(std::span<const std::int64_t> keys, std::uint32_t* slots) const;
-  std::uint32_t place(std::string_view key) const;
+  void place(std::span<const std::string_view> keys, std::uint32_t* slots) const;
 
  private:
   // A perfect hash, so that a look-up has no branch: the keys of a group share a *pilot* that sets them apart.

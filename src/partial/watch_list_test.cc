@@ -34,9 +34,9 @@ TEST(WatchList, PlacesByteKeys) {
   KeySet keys(abi::KeyKind::bytes);
   for (const std::string_view key : {"a", "", "a longer key"}) keys.insert(key);
   const WatchList list = WatchList::make(keys.encode(first_rows(3)), 4).value();
-  EXPECT_EQ(list.place(""), 1);
-  EXPECT_EQ(list.place("a longer key"), 2);
-  EXPECT_EQ(list.place("b"), 3 + bucket_of(id_of("b"), 4));
+  TallyRows slots(3);
+  list.place(std::array<std::string_view, 3>{"", "b", "a longer key"}, slots.data());
+  EXPECT_EQ(slots, (TallyRows{1, 3 + bucket_of(id_of("b"), 4), 2}));
 }
 
 // Hosts of different releases add their buckets up, and files keep them.

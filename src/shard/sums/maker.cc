@@ -164,7 +164,7 @@ class FunctionPass final : EmitSink {
     TH_ENSURE(step_ != made_.steps.end(), "a function emits only for the rows that it was given");
     TH_TRY(cells_.add(emitted));
     if (cells_.size() > Cells::kMostStored) return fail(Code::budget, "keys", "the tallies are too large");
-    if (step_->tops) TH_TRY(step_->tops->add(emitted, 1));
+    if (step_->tops) TH_TRY(step_->tops->add(emitted, 1, &known_slots_));
     if (step_->extract) step_->extract->add(emitted);
     return {};
   }
@@ -174,6 +174,7 @@ class FunctionPass final : EmitSink {
   BlockRows& block_;
   const TopLayout* const layout_;
   Cells cells_;
+  KnownSlots known_slots_;
   std::list<Steps> bases_;  // The widest first.
   Steps made_;
   std::vector<Totals>::iterator step_;

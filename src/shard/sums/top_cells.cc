@@ -16,50 +16,79 @@ constexpr std::uint8_t kFloating = 0x80;
 
 auto bad_record() { return fail(Code::corrupt, "bad_record", "a record of a top is damaged"); }
 
-void place(const Top& top, const Emitted& emitted, std::uint32_t* slots) {
-  if (top.list.keys().header.key_kind == abi::KeyKind::integer) return top.list.place(emitted.keys[top.tally], slots);
-  for_each_text(emitted, top.tally, [&](std::string_view key) { *slots++ = top.list.place(key); });
+using Slots = std::array<std::uint32_t, Emitted::kMostRows>;
+constexpr std::uint32_t kUnknown = UINT32_MAX;
+
+void place_pairs(const Top& top, const Emitted& emitted, Slots& slots) {
+  Bytes spelled;
+  std::vector<std::size_t> ends{0};
+  for_each_text(emitted, top.tally, [&](std::string_view key) { ends.push_back(spelled.append(key).size()); });
+  std::vector<std::string_view> keys;
+  for (std::size_t at = 1; at < ends.size(); ++at) keys.emplace_back(&spelled[ends[at - 1]], ends[at] - ends[at - 1]);
+  top.list.place(keys, slots.data());
 }
 
-template <int kSign>
-bool overflows_with(std::int64_t& cell, std::int64_t value) {
-  return kSign > 0 ? __builtin_add_overflow(cell, value, &cell) : __builtin_sub_overflow(cell, value, &cell);
+// `by_code` may end early.
+void place_texts(const Top& top, const Emitted& emitted, std::span<std::uint32_t> by_code, Slots& slots) {
+  const std::span<const std::int64_t> codes = emitted.keys[top.tally];
+  const auto is_lasting = [&](std::size_t entry) { return codes[entry] < std::ssize(by_code); };
+  std::array<std::uint16_t, Emitted::kMostRows> unknown;
+  std::size_t count = 0;
+  for (std::uint16_t entry = 0; entry < codes.size(); ++entry) {
+    unknown[count] = entry;
+    slots[entry] = is_lasting(entry) ? by_code[codes[entry]] : kUnknown;
+    count += slots[entry] == kUnknown ? 1 : 0;
+  }
+  std::vector<std::string_view> keys(count);
+  for (std::size_t at = 0; at < count; ++at) keys[at] = emitted.texts[codes[unknown[at]]];
+  Slots found;
+  top.list.place(keys, found.data());
+  for (std::size_t at = 0; at < count; ++at) {
+    slots[unknown[at]] = found[at];
+    if (is_lasting(unknown[at])) by_code[codes[unknown[at]]] = found[at];
+  }
 }
 
-// Whether a key is watched is a coin toss, so nothing branches on it. A bucket takes only positive scores.
-template <int kSign>
-bool add_scores(const EmittedValues& scores, const std::uint32_t* slots, std::uint32_t watched, std::int64_t* cells) {
+void place(const Top& top, const Emitted& emitted, std::vector<std::uint32_t>* by_code, Slots& slots) {
+  if (top.list.keys().header.key_kind == abi::KeyKind::integer)
+    return top.list.place(emitted.keys[top.tally], slots.data());
+  if (!emitted.pairs.empty() && emitted.pairs[top.tally].size() != 0) return place_pairs(top, emitted, slots);
+  if (by_code != nullptr) by_code->resize(emitted.texts.lasting_codes(), kUnknown);
+  place_texts(top, emitted, by_code != nullptr ? *by_code : std::span<std::uint32_t>(), slots);
+}
+
+// `cell_of(slot, value)` gives a cell and what it gets. False if that overflows.
+template <int kSign, class CellOf>
+bool add_values(EmittedValues emitted, const Slots& slots, std::int64_t* cells, CellOf cell_of) {
   bool overflows = false;
-  for (std::size_t at = 0; at < scores.values.size(); ++at) {
-    const std::uint32_t slot = slots[scores.entries[at]];
-    const std::int64_t value = scores.values[at];
-    const std::int64_t counts = (~value | (std::int64_t{slot} - watched)) >> 63;
-    overflows |= overflows_with<kSign>(cells[slot], value & counts);
+  for (std::size_t at = 0; at < emitted.values.size(); ++at) {
+    const auto [cell, value] = cell_of(slots[emitted.entries[at]], emitted.values[at]);
+    overflows |= kSign > 0 ? __builtin_add_overflow(cells[cell], value, &cells[cell])
+                           : __builtin_sub_overflow(cells[cell], value, &cells[cell]);
   }
   return !overflows;
 }
 
-// Any other measure has no buckets, so an unwatched key adds zero to some watched one.
+// Whether a key is watched is a coin toss, so nothing branches on it.
 template <int kSign>
-bool add_others(const EmittedValues& others, const std::uint32_t* slots, std::uint32_t watched, std::int64_t* cells) {
-  bool overflows = false;
-  for (std::size_t at = 0; at < others.values.size() && watched != 0; ++at) {
-    const std::uint32_t slot = slots[others.entries[at]];
-    const std::int64_t counts = (std::int64_t{slot} - watched) >> 63;
-    const std::size_t cell = (slot & counts) | ((at % 8 < watched ? at % 8 : 0) & ~counts);
-    overflows |= overflows_with<kSign>(cells[cell], others.values[at] & counts);
+bool add_top(const Top& top, const Emitted& emitted, const Slots& slots, std::int64_t* cells) {
+  const auto is_watched = [watched = top.list.size()](std::size_t slot) {
+    std::int64_t mask = static_cast<std::int64_t>(slot - watched) >> 63;
+    asm("" : "+r"(mask));  // Otherwise the compiler branches after all.
+    return mask;
+  };
+  // A bucket takes only positive scores.
+  bool fits = add_values<kSign>(
+      emitted.measures[top.first_measure], slots, cells + top.first_cell,
+      [=](std::size_t slot, std::int64_t score) { return std::pair(slot, score & (~score >> 63 | is_watched(slot))); });
+  // Other measures have no buckets, so an unwatched key adds zero to one of the first few.
+  const std::size_t few = std::bit_floor(std::min(top.list.size(), 16U)) - 1;
+  for (std::uint32_t measure = 1; measure < top.measures && top.list.size() != 0; ++measure) {
+    fits &= add_values<kSign>(emitted.measures[top.first_measure + measure], slots, cells + top.cell_of(measure),
+                              [=](std::size_t slot, std::int64_t value) {
+                                return std::pair(slot & (few | is_watched(slot)), value & is_watched(slot));
+                              });
   }
-  return !overflows;
-}
-
-template <int kSign>
-bool add_top(const Top& top, const Emitted& emitted, std::int64_t* cells) {
-  std::array<std::uint32_t, Emitted::kMostRows> slots;
-  place(top, emitted, slots.data());
-  const std::span<const EmittedValues> measures = emitted.measures.subspan(top.first_measure, top.measures);
-  bool fits = add_scores<kSign>(measures[0], slots.data(), top.list.size(), cells + top.first_cell);
-  for (std::uint32_t measure = 1; measure < top.measures; ++measure)
-    fits &= add_others<kSign>(measures[measure], slots.data(), top.list.size(), cells + top.cell_of(measure));
   return fits;
 }
 
@@ -95,13 +124,17 @@ void append_exactly(std::span<const std::int64_t> values, Extremes range, Bytes&
 
 }  // namespace
 
-Result<> TopCells::add(const Emitted& emitted, int sign) {
-  for (const Top& top : layout_->tops()) {
+Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known) {
+  if (known != nullptr && std::exchange(known->edition, emitted.texts.edition()) != emitted.texts.edition())
+    known->by_code.clear();
+  if (known != nullptr) known->by_code.resize(layout_->tops().size());
+  Slots slots;
+  for (std::size_t number = 0; const Top& top : layout_->tops()) {
     TH_ENSURE(
         top.tally < emitted.keys.size() && std::size_t{top.first_measure} + top.measures <= emitted.measures.size(),
         "a list of watched keys is of the function that runs");
-    if (!(sign > 0 ? add_top<1>(top, emitted, cells_.data()) : add_top<-1>(top, emitted, cells_.data())))
-      return beyond_64_bits();
+    place(top, emitted, known != nullptr ? &known->by_code[number++] : nullptr, slots);
+    if (!(sign > 0 ? add_top<1> : add_top<-1>)(top, emitted, slots, cells_.data())) return beyond_64_bits();
   }
   return {};
 }

@@ -7,6 +7,12 @@ namespace th::sums {
 
 inline auto beyond_64_bits() { return fail(Code::budget, "overflow", "a stored sum is beyond 64 bits"); }
 
+// The slot of each code of a block's strings, for one pass that meets them again and again. One thread.
+struct KnownSlots {
+  std::uint64_t edition = 0;                        // See EmittedTexts.
+  std::vector<std::vector<std::uint32_t>> by_code;  // For each top of one layout.
+};
+
 // What some rows add to the tops of a function: exact sums for the watched keys, and for each bucket the positive
 // scores of the other keys. All of it adds and subtracts in any order. One thread.
 //
@@ -17,7 +23,7 @@ class TopCells {
   explicit TopCells(const TopLayout& layout) : layout_(&layout), cells_(layout.cells()) {}
 
   // Takes the layout's tallies, and ignores the others.
-  Result<> add(const Emitted& emitted, int sign);
+  Result<> add(const Emitted& emitted, int sign, KnownSlots* known = nullptr);
   Result<> add(const TopCells& other);
   // The record is untrusted, and anything may follow it.
   Result<> add(std::string_view record, int sign);
