@@ -15,10 +15,11 @@ struct Portion {
 
   const Block* block = nullptr;  // Exactly one of these two is set.
   const MemoryTable* memory = nullptr;
-  Run rows;                      // Not empty.
-  Range window = Range::all();   // Only those of them whose order is in it,
-  const RowSet* dead = nullptr;  // and that are not among these.
-  bool is_wide = false;          // The block covers much of its table's range.
+  Run rows;                           // Not empty.
+  Range window = Range::all();        // Only those of them whose order is in it,
+  const RowSet* dead = nullptr;       // and that are not among these.
+  bool is_wide = false;               // The block covers much of its table's range.
+  std::uint64_t* selected = nullptr;  // If set, the scan adds the rows that it selects.
 
   // What was fetched is in one of these.
   std::shared_ptr<CachedBlock> whole;

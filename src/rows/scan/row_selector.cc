@@ -88,6 +88,7 @@ void RowSelector::open(const TableVersion& version, const abi::Values* keys, Ran
   keys_ = keys;
   stretches_due_ = {};
   portions_due_ = {};
+  selected_ = nullptr;
   runs_.clear();
   pages_.close();
   fetched_ = 0;
@@ -118,6 +119,7 @@ void RowSelector::open(std::span<const Stretch> stretches) {
   segments_due_ = 0;
   stretches_due_ = stretches;
   portions_due_ = {};
+  selected_ = nullptr;
 }
 
 void RowSelector::open(std::span<Portion> portions) {
@@ -147,6 +149,7 @@ Result<Piece> RowSelector::next(std::uint32_t most_rows) {
     const std::uint32_t selected = apply_filters(run) ? count_mask(run.size(), mask_.data()) : run.size();
     if (selected == 0) continue;
     if (std::exchange(outputs_due_, false)) TH_TRY(load_outputs(run, selected));
+    if (selected_ != nullptr) *selected_ += selected;
     return Piece{run, selected < run.size() ? mask_.data() : nullptr, selected};
   }
   return Piece();
@@ -219,6 +222,7 @@ Result<> RowSelector::enter_portion() {
   Portion& portion = portions_due_.front();
   portions_due_ = portions_due_.subspan(1);
   dead_ = portion.dead;
+  selected_ = portion.selected;
   window_ = portion.window;
   if (portion.memory != nullptr) {
     enter_memory(*portion.memory, Range::all(), portion.rows);

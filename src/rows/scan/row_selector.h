@@ -115,6 +115,7 @@ class RowSelector {
   std::size_t segments_due_ = 0;
   std::span<const Stretch> stretches_due_;
   std::span<Portion> portions_due_;
+  std::uint64_t* selected_ = nullptr;  // That of the current portion.
 
   std::shared_ptr<CachedBlock> pinned_;
   Caching caching_ = Caching::on;

@@ -2,6 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/limits.h"
+#include "shard/sums/agenda.h"
+
 namespace th::sums {
 namespace {
 
@@ -14,6 +17,7 @@ Part part_of(const Index& index, const rows::Block& block, const rows::RowSet* d
           .dead = dead,
           .orders = summary.order,
           .rows = summary.rows,
+          .is_tiny = !Agenda::is_summed(block, block.home()->env.limits.block_rows),
           .is_whole = true,
           .is_clean = dead == nullptr};
 }

@@ -15,6 +15,7 @@ struct Part {
   std::uint64_t rows = 0;
   std::uint32_t first_row = 0;  // Of a block. Those before it have expired.
   Index::Level level = Index::Level::block;
+  bool is_tiny = false;     // Too small for sums.
   bool is_scanned = false;  // Its dead rows are not in Cover::removed, so no sums of it may be used.
   bool is_whole = false;    // The version has all that its series count, but for the rows of Cover::removed.
   bool is_clean = false;    // It has no dead row either.

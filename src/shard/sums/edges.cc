@@ -56,14 +56,15 @@ void Edges::add(Tag tag, rows::Portion portion) {
   TH_CHECK(scan_ != nullptr);
   if (tag >= groups_.size()) groups_.resize(tag + 1);
   listed_rows_ += portion.rows.size();
-  groups_[tag].portions.reserve(kUsualPortions);
-  groups_[tag].portions.push_back(std::move(portion));
+  portion.selected = counter_;
+  groups_[tag].reserve(kUsualPortions);
+  groups_[tag].push_back(std::move(portion));
 }
 
 Result<> Edges::fetch() {
   std::uint64_t fetched_rows = 0;
   for (Group& group : groups_) {
-    for (rows::Portion& portion : group.portions) {
+    for (rows::Portion& portion : group) {
       if (fetched_rows + portion.rows.size() > kMostFetchedRows) continue;
       fetched_rows += portion.rows.size();
       TH_TRY(portion.fetch(scan_->positions(), misses_));
@@ -74,17 +75,15 @@ Result<> Edges::fetch() {
 
 Result<bool> Edges::next_partition() {
   TH_CHECK(misses_.empty());
-  while (next_tag_ < groups_.size() && groups_[next_tag_].portions.empty()) ++next_tag_;
+  while (next_tag_ < groups_.size() && groups_[next_tag_].empty()) ++next_tag_;
   if (next_tag_ == groups_.size()) return false;
   tag_ = next_tag_++;
-  scan_->open(std::span(groups_[tag_].portions));
+  scan_->open(std::span(groups_[tag_]));
   return true;
 }
 
 Result<std::uint32_t> Edges::next_chunk(std::uint32_t /*input*/, std::span<std::byte> buffer) {
-  chunk_rows_ = TH_TRY(scan_->next(buffer, [](std::uint32_t /*rows*/) { return false; }));
-  groups_[tag_].fed_rows += chunk_rows_;
-  return chunk_rows_;
+  return scan_->next(buffer, [](std::uint32_t /*rows*/) { return false; });
 }
 
 void Edges::clear() {

@@ -30,6 +30,8 @@ class Edges final : public RowSource {
   void add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead = nullptr);
   // The live rows of the memory table that are in the window.
   void add_memory(Tag tag, const rows::TableVersion& version, rows::Range window);
+  // The rows that are added from now on count there, if they pass the filters and are fed. It outlives this.
+  void count_into(std::uint64_t& fed_rows) { counter_ = &fed_rows; }
   // At most how many rows were added.
   std::uint64_t listed_rows() const { return listed_rows_; }
 
@@ -39,19 +41,13 @@ class Edges final : public RowSource {
 
   Result<bool> next_partition() override;
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override;
-  // These two are of the latest chunk.
+  // Of the latest chunk.
   Tag tag() const { return tag_; }
-  std::uint32_t chunk_rows() const { return chunk_rows_; }
-  // How many rows with this tag have passed the filters and were fed.
-  std::uint64_t fed_rows(Tag tag) const { return tag < groups_.size() ? groups_[tag].fed_rows : 0; }
   // Forgets all rows, for another round with the same versions.
   void clear();
 
  private:
-  struct Group {
-    std::vector<rows::Portion> portions;
-    std::uint64_t fed_rows = 0;
-  };
+  using Group = std::vector<rows::Portion>;
 
   void add(Tag tag, rows::Portion portion);
 
@@ -61,7 +57,7 @@ class Edges final : public RowSource {
   std::vector<Group> groups_;      // By tag.
   std::uint64_t wide_spread_ = 0;  // In the version that was entered last.
   std::uint64_t listed_rows_ = 0;
-  std::uint32_t chunk_rows_ = 0;
+  std::uint64_t* counter_ = nullptr;
   Tag tag_ = 0;
   Tag next_tag_ = 0;
 };

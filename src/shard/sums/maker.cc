@@ -17,6 +17,7 @@ using Mask = std::vector<std::uint64_t>;
 constexpr std::uint32_t kSteps = 64;
 constexpr std::uint32_t kStepsOfATop = 32;
 constexpr std::uint32_t kStepsOfAFilteredTop = 16;
+constexpr std::uint32_t kLeastSteps = 8;  // The newest blocks are small, and nearly every window cuts them.
 constexpr std::uint32_t kUsualBlockRows = 131072;
 constexpr std::uint32_t kLeastStepRows = 2;
 // So that a series takes about a byte a row at most.
@@ -111,7 +112,8 @@ class FunctionPass final : EmitSink {
     const bool is_filtered = !recipe.job().inputs[0].filters.empty();
     const bool has_tops = layout_ != nullptr && layout_->cells() > 0;
     const std::uint32_t steps = !has_tops ? kSteps : is_filtered ? kStepsOfAFilteredTop : kStepsOfATop;
-    const std::size_t usual = recipe.family->by_blocks ? block_.rows() : limits_.block_rows / steps;
+    const std::size_t usual =
+        recipe.family->by_blocks ? block_.rows() : std::min(limits_.block_rows / steps, block_.rows() / kLeastSteps);
     const std::size_t for_cells = scaled(cells_.size() * kRowsOfACell + (has_tops ? layout_->cells() : 0));
     const std::size_t rows = std::min<std::size_t>(std::max(usual, for_cells), block_.rows());
     return std::bit_width(std::max<std::size_t>(rows, kLeastStepRows) - 1);

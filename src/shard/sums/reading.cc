@@ -41,7 +41,18 @@ void Reading::charge(std::size_t shard) {
 
 // Without peaks only the sign matters, and rows with one tag share their chunks.
 Edges::Tag Reading::tag_of(std::size_t shard, Role role) const {
-  return shard * kRoles + std::to_underlying(cells_.has_peaks() || role == Role::subtracted ? role : Role::live);
+  const std::size_t group = tops_ ? tops_->group_of(shard) : 0;
+  return group * kRoles + std::to_underlying(cells_.has_peaks() || role == Role::subtracted ? role : Role::live);
+}
+
+void Reading::add_edge(std::size_t shard, const WindowPlan::Edge& edge) {
+  Tallied& tallied = tallied_[shard];
+  std::uint64_t& once = edge.role == Role::subtracted ? tallied.subtracted_rows : tallied.added_rows;
+  edges_.count_into(is_opening_ || searched_ != nullptr ? tallied.reread_rows : once);
+  const std::uint64_t listed_rows = edges_.listed_rows();
+  edge.block != nullptr ? edges_.add(tag_of(shard, edge.role), *edge.block, edge.rows, edge.orders, edge.skipped)
+                        : edges_.add_memory(tag_of(shard, edge.role), *tables_[shard], edge.orders);
+  tallied.listed_rows += edges_.listed_rows() - listed_rows;
 }
 
 Result<rows::Located> Reading::locate(const rows::Block& block, rows::Range window) {
@@ -52,9 +63,8 @@ Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::
   const rows::TableVersion& table = *tables_[shard];
   TH_TRY(edges_.enter(table));
   WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Reading::locate, this)));
-  for (const auto& [block, rows, orders, role, skipped] : plan.edges)
-    edges_.add(tag_of(shard, role), *block, rows, orders, skipped);
-  edges_.add_memory(tag_of(shard, Role::live), table, window_);
+  for (const WindowPlan::Edge& edge : plan.edges) add_edge(shard, edge);
+  add_edge(shard, {.block = nullptr, .orders = window_, .role = Role::live});  // The memory table.
   charge(shard);
   return plan;
 }
@@ -74,27 +84,29 @@ Result<Reading::Cost> Reading::plan() {
 Result<> Reading::read_spans(std::size_t shard) {
   TopCells* const tops = tops_ ? &tops_->cells(shard) : nullptr;
   for (const WindowPlan::Span& span : plans_[shard].spans) {
-    tallied_[shard].rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops));
+    tallied_[shard].summed_rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops));
   }
   charge(shard);
   return {};
 }
 
-// The reads of all shards are made together, and their time is divided by the shards' rows.
+// The edges of all shards share their chunks, so their time is divided by their rows.
 Result<> Reading::read_edges() {
   TH_TRY(edges_.fetch());
+  if (misses_.empty()) TH_TRY(run_function());
   const Instant now = env_.loop.now();
   const Duration took = now - std::exchange(charged_until_, now);
   const auto all_rows = static_cast<std::int64_t>(edges_.listed_rows() + 1);
-  for (std::size_t shard = 0; shard < plans_.size(); ++shard)
-    tallied_[shard].worked += took * static_cast<std::int64_t>(plans_[shard].scanned_rows) / all_rows;
-  return misses_.empty() ? run_function() : Result<>();
+  for (Tallied& tallied : tallied_)
+    tallied.worked += took * static_cast<std::int64_t>(std::exchange(tallied.listed_rows, 0)) / all_rows;
+  edges_.clear();
+  return {};
 }
 
 // Where the buckets of a top are in doubt, the window is read again for their keys.
 Result<> Reading::read_open_buckets() {
   TH_TRY(tops_->open());
-  edges_.clear();
+  is_opening_ = true;
   for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
     if (!tops_->is_open(shard)) continue;
     TH_PROBE("sums.top_opened");
@@ -107,9 +119,7 @@ Result<> Reading::read_open_buckets() {
     }
     charge(shard);
   }
-  TH_TRY(edges_.fetch());
-  is_opening_ = true;
-  if (misses_.empty()) TH_TRY(run_function());
+  TH_TRY(read_edges());
   is_opening_ = false;
   return {};
 }
@@ -118,7 +128,8 @@ Result<> Reading::run_function() {
   if (edges_.listed_rows() == 0) return {};
   const Job& job = setup_.job;
   // It may get dead rows, whose lines nobody should see.
-  const Allowance whole{job.budget, setup_.deadline - env_.loop.now(), /*logs=*/false, setup_.withdrawn.get()};
+  Allowance whole{job.budget, setup_.deadline - env_.loop.now(), /*logs=*/false, setup_.withdrawn.get()};
+  whole.budget.rows = std::max(job.budget.rows, edges_.listed_rows());
   TH_TRY(setup_.program->run_shaped(job.stage, job.args, *this, *this,
                                     setup_.dear ? whole : whole.cut_to(Scheduler::kLongTask)));
   end_tag();
@@ -127,16 +138,12 @@ Result<> Reading::run_function() {
 
 void Reading::end_tag() {
   if (!fed_) return;
-  const Edges::Tag tag = *std::exchange(fed_, std::nullopt);
-  Tallied& tallied = tallied_[tag / kRoles];
-  tallied.read_rows += edges_.fed_rows(tag);
+  const Role role = role_of(*std::exchange(fed_, std::nullopt));
   if (SumCells unwanted; searched_ != nullptr) {
     cells_.drain(1, unwanted, *searched_);
   } else if (!is_opening_) {
-    tallied.rows += sign_of(role_of(tag)) * static_cast<std::int64_t>(edges_.fed_rows(tag));
-    cells_.drain(sign_of(role_of(tag)), sums_, peaks_.of(role_of(tag)));
+    cells_.drain(sign_of(role), sums_, peaks_.of(role));
   }
-  charge(tag / kRoles);
 }
 
 Result<bool> Reading::next_partition() {
@@ -162,12 +169,11 @@ Result<PeakCells> Reading::settle_peaks() {
   for (std::size_t shard = 0; shard < tables_.size() && !search.is_settled(); ++shard) {
     TH_PROBE("sums.peak_in_doubt");
     const auto scan = [&](const WindowPlan::Edge& edge, PeakCells& peaks) -> Result<> {
-      edges_.clear();
-      TH_TRY(edges_.enter(*tables_[shard]));
-      edges_.add(tag_of(shard, edge.role), *edge.block, edge.rows, edge.orders, edge.skipped);
-      TH_TRY(edges_.fetch());
+      charge(shard);
       searched_ = &peaks;
-      return misses_.empty() ? run_function() : Result<>();
+      TH_TRY(edges_.enter(*tables_[shard]));
+      add_edge(shard, edge);
+      return read_edges();
     };
     TH_TRY(search.search(*covers_[shard], family_, window_, *reader_, std::bind_front(&Reading::locate, this), scan));
     charge(shard);
@@ -179,7 +185,10 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
   const Job& job = setup_.job;
   OrderRun::Outcome outcome{.dear = setup_.dear, .reused = true};
   outcome.details.reserve(tallied_.size());
-  for (const auto& [rows, read_rows, worked] : tallied_) {
+  for (const Tallied& tallied : tallied_) {
+    const std::int64_t rows =
+        tallied.summed_rows + static_cast<std::int64_t>(tallied.added_rows - tallied.subtracted_rows);
+    const std::uint64_t read_rows = tallied.added_rows + tallied.subtracted_rows + tallied.reread_rows;
     TH_ENSURE(rows >= 0, "no more rows of a partition were subtracted than added");
     const auto matched = static_cast<std::uint64_t>(rows);
     // A route that lowers the cap is held to it for all the rows that match.
@@ -187,7 +196,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
       return fail(Code::budget, "rows", "more than {} rows match in one partition", job.budget.rows);
     outcome.details.push_back({.index = setup_.shards[outcome.details.size()].version->index(),
                                .rows = matched,
-                               .run_us = static_cast<std::uint64_t>(worked.count()),
+                               .run_us = static_cast<std::uint64_t>(tallied.worked.count()),
                                .served = Served::sums,
                                .read_rows = read_rows});
     outcome.cached_rows += matched - std::min(matched, read_rows);

@@ -35,8 +35,11 @@ class Reading final : RowSource, EmitSink {
  private:
   // Of one shard.
   struct Tallied {
-    std::int64_t rows = 0;
-    std::uint64_t read_rows = 0;
+    std::int64_t summed_rows = 0;
+    std::uint64_t added_rows = 0;  // These three are those that the function got.
+    std::uint64_t subtracted_rows = 0;
+    std::uint64_t reread_rows = 0;
+    std::uint64_t listed_rows = 0;  // Since the last run of the function.
     Duration worked{};
   };
 
@@ -44,6 +47,7 @@ class Reading final : RowSource, EmitSink {
   Edges::Tag tag_of(std::size_t shard, Role role) const;
   Result<WindowPlan> plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner);
   Result<> read_spans(std::size_t shard);
+  void add_edge(std::size_t shard, const WindowPlan::Edge& edge);
   Result<> read_edges();
   Result<> read_open_buckets();
   Result<> run_function();

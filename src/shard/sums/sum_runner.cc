@@ -140,15 +140,15 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
 
   Reading reading(env_, setup, subject, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
-  count(/*lacked=*/cost.unmade_rows > env_.limits.block_rows / 16);
-  if (cost.unmade_rows > 0 && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
+  const bool lacks = cost.unmade_rows > env_.limits.block_rows / 16;
+  count(lacks);
+  if (lacks && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
       env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor) {
     return Again::after_the_making;
   }
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
-  if (cost.scanned_rows > std::max(cost.summed_rows, few_rows))
-    return cost.unmade_rows > 0 ? Served::first_call : Served::too_costly;
+  if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
   std::optional<OrderRun::Outcome> outcome = TH_TRY(reading.run());
   return outcome ? Verdict(*std::move(outcome)) : Again::after_the_disk;

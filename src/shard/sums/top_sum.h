@@ -23,6 +23,8 @@ class TopSum {
   // Both outlive it.
   TopSum(const OrderRun::Setup& setup, const TopLayout& layout);
 
+  // The first shard whose rows go into the same cells.
+  std::size_t group_of(std::size_t shard) const { return cells_.size() == 1 ? 0 : shard; }
   TopCells& cells(std::size_t shard) { return cells_[group_of(shard)]; }
   Result<> add(const Emitted& emitted, int sign, std::size_t shard) { return cells(shard).add(emitted, sign); }
 
@@ -45,7 +47,6 @@ class TopSum {
     const OpenBuckets& open_in(std::size_t group) const { return open[open.size() == 1 ? 0 : group]; }
   };
 
-  std::size_t group_of(std::size_t shard) const { return cells_.size() == 1 ? 0 : shard; }
   std::span<const TopCells> groups_of(const TopLayout::Top& top) const;
   std::int64_t own_bar(const TopLayout::Top& top) const;
   Result<Outcome> open(const TopLayout::Top& top) const;

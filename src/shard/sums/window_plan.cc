@@ -57,7 +57,15 @@ class Planner {
     const rows::Block& block = *part.block;
     if (part.is_scanned) return add_live(block, part.dead);
     const Role role = is_removed ? Role::subtracted : part.is_clean ? Role::live : Role::counted;
+    // The scan finds the window in such a block as quickly.
+    if (part.is_tiny && part.first_row == 0) {
+      add_edge(block, {0, static_cast<std::uint32_t>(part.rows)}, window_, role);
+      return {};
+    }
     Located at = TH_TRY(locate_(block, window_));
+    // Then no row of an edge needs its order read.
+    const bool is_exact = at.inner == at.outer;
+    const auto unless_exact = [&](Range orders) { return is_exact ? Range::all() : orders; };
     at.outer = between(std::max(at.outer.begin, part.first_row), at.outer.end);
     const Series* const series = series_of_block(part, family_);
     const bool serves = series != nullptr && (needs_ == Needs::records || series->place.extract_bytes != 0);
@@ -66,7 +74,7 @@ class Planner {
       if (const Series* tried = part.node != nullptr ? part.node->find(family_) : nullptr;
           series == nullptr && !is_removed && (tried == nullptr || tried->file))
         plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
-      add_edge(block, at.outer, window_, role);
+      add_edge(block, at.outer, unless_exact(window_), role);
       return {};
     }
     const auto step_from = [&](std::uint32_t row) {
@@ -78,10 +86,10 @@ class Planner {
     plan_.spans.push_back({&part, series, steps, is_removed ? Role::subtracted : Role::counted, steps,
                            role == Role::live ? inside : Run()});
     plan_.summed_rows += cut->stored.size();
-    for (const Run rows : cut->missing) add_edge(block, rows, window_, role);
+    for (const Run rows : cut->missing) add_edge(block, rows, unless_exact(window_), role);
     const Role undone = is_removed ? Role::restored : Role::subtracted;
-    if (window_.min > part.orders.min) add_edge(block, cut->before, {INT64_MIN, window_.min - 1}, undone);
-    if (window_.max < part.orders.max) add_edge(block, cut->after, {window_.max + 1, INT64_MAX}, undone);
+    if (window_.min > part.orders.min) add_edge(block, cut->before, unless_exact({INT64_MIN, window_.min - 1}), undone);
+    if (window_.max < part.orders.max) add_edge(block, cut->after, unless_exact({window_.max + 1, INT64_MAX}), undone);
     return {};
   }
 
@@ -106,6 +114,10 @@ class Planner {
     const Series* const series = needs_ == Needs::records ? part.node->usable(family_) : nullptr;
     const auto is_inside = [&](const Part& member) { return member.is_whole && window_.contains(member.orders); };
     for (std::uint32_t at = 0; at < part.members.size();) {
+      if (!part.members[at].orders.overlaps(window_)) {
+        ++at;
+        continue;
+      }
       Run run{at, at};
       for (; series != nullptr && run.end < part.members.size() && is_inside(part.members[run.end]); ++run.end)
         plan_.summed_rows += part.members[run.end].rows;
