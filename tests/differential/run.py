@@ -29,12 +29,14 @@ from .source import service_source
 from .stages import LOOKUP, Function, Holder, Order, Stage, draw_stages
 from .table import Table
 from .target import Broken, Target
+from .upsets import draw_upset
 from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
 
 STAGES = 9
 STEPS = 60
 SQL_CHANCE = 0.04  # That rankings in SQL come before a step.
 SUMS_CHANCE = 0.08  # That a step for stored sums does, on a cluster that has them.
+SUMS_WAIT_S = 0.3  # Usually enough for new sums. Any answer is checked, with or without them.
 # Calls that are sent at once, so that they share waves and find one another's work half done.
 AT_ONCE = 6
 # A table gets fewer steps if the model would otherwise read more rows than this, about five seconds' worth.
@@ -143,7 +145,9 @@ class Run:
             if self._sql_random.random() < SQL_CHANCE:
                 self._ask_in_sql()
             if self._target.stores_sums and self._sums_random.random() < SUMS_CHANCE:
-                weighted(self._sums_random, {self._repeat_sql: 3, self._spoil_sums: 2, self._purge: 1})()
+                weighted(
+                    self._sums_random, {self._repeat_sql: 2, self._upset: 2, self._spoil_sums: 2, self._purge: 1}
+                )()
             weighted(random, steps)()
             if step >= STEPS // 3 and len(self._table.schema.columns) < len(self._schema.columns):
                 self._add_column()
@@ -409,6 +413,20 @@ class Run:
         self.outcome.counts["expiries"] += 1
 
     # ---- Stored sums
+
+    def _upset(self) -> None:
+        upset = draw_upset(self._sums_random, self._table.schema, list(self._table.rows.values()))
+        if upset is None:
+            return
+        self._note(f"an outsider takes the lead in {upset.rankings[0].call().body}")
+        self._rankings = upset.rankings
+        self._repeat_sql()
+        self._repeat_sql()
+        time.sleep(SUMS_WAIT_S)
+        self._table.append_with(upset.cells)
+        time.sleep(SUMS_WAIT_S)
+        self._repeat_sql()
+        self.outcome.counts["upsets"] += 1
 
     def _spoil_sums(self) -> None:
         self._note("spoil the files of sums")

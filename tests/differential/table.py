@@ -65,6 +65,11 @@ class Table:
             self._random.shuffle(rows)
         self._write(rows, self._random.choice(["skip", "replace"]))
 
+    def append_with(self, cells: list[dict[int, Cell]]) -> None:
+        """New rows that have these cells, by column."""
+        rows = [tuple(given.get(at, cell) for at, cell in enumerate(self.source.row())) for given in cells]
+        self._write(rows, "skip")
+
     def backfill(self, count: int) -> None:
         """Inserts rows of any age, or far from all others."""
         place = self._random.choice([self.source.timeline.earlier] * 7 + [self.source.timeline.wild])
