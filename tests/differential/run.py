@@ -435,7 +435,6 @@ class Run:
     def _purge(self) -> None:
         if self._bring_back is None:
             self._note("purge")
-            self._target.cluster.await_healthy()
             self._target.cluster.cli("table", "purge", TABLE)
             self.outcome.counts["purges"] += 1
 

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/contains.h"
+#include "base/limits.h"
 #include "base/metrics.h"
 #include "shard/run/find_program.h"
 #include "shard/run/heir.h"
@@ -40,6 +41,7 @@ Keeper::Keeper(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Sli
       files_gauge_(env.metrics.gauge("slice_file_bytes", "Disk held by slices")) {
   saved_ = read_sealed(env.disk, kPath, kFormat).value_or(encode(std::vector<Recipe>()));
   inherited_ = decode<std::vector<Recipe>>(saved_).value_or(std::vector<Recipe>());
+  if (env.limits.stored_sums_percent >= 100) inherited_.clear();
   for (Recipe& recipe : inherited_) recipe.idle_us = 0;
   bus.serve<AskRecipes>(
       [this](NodeId /*from*/, AskRecipes /*ask*/, Done<AskRecipes::Reply> reply) { reply(recipes()); });
