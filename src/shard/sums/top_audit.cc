@@ -54,7 +54,8 @@ TakeSurvey TopAudit::request(std::size_t partitions) const {
   return {.job = scope_.items[item_]->job,
           .period = period_at(period_),
           .rows = std::max(rows, kLeastRowsOfAPartition) * rarity,
-          .most_keys = static_cast<std::uint32_t>(WatchChoice::sample_keys(longest_top()))};
+          .most_keys = static_cast<std::uint32_t>(WatchChoice::sample_keys(longest_top())),
+          .is_urgent = scope_.is_urgent};
 }
 
 void TopAudit::take(const Result<Survey>& survey, Host host) {

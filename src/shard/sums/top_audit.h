@@ -19,6 +19,7 @@ class TopAudit {
     std::vector<abi::Rank> ranks;   // The longest of all its items.
     Reach reach = Reach::everything;
     bool is_after_purge = false;  // Keys that it does not meet must go.
+    bool is_urgent = false;       // See TakeSurvey.
   };
 
   TopAudit(Scope scope, const Limits& limits);

@@ -116,7 +116,6 @@ void TopAuditor::ask(const std::shared_ptr<Audit>& audit, TopAudit::Host hosts) 
   std::size_t partitions = 0;
   for (const auto& [host, led] : counted) partitions += led.size();
   TakeSurvey request = audit->steps.request(partitions);
-  request.is_urgent = !audit->watched;
   request.most_keys = std::max<std::uint32_t>(
       request.most_keys * counted.size() / std::max(asked.size(), counted.size()), kLeastKeysOfAFurtherHost);
   audit->unanswered = asked.size();
@@ -166,7 +165,10 @@ void TopAuditor::publish(const Audit& audit, std::optional<TopLayout::Edition> e
   Editions editions = audit.layouts.empty() ? Editions() : decode<Editions>(audit.watched->lists).value();
   if (!schedule.needs_old_editions(now)) editions.resize(std::min<std::size_t>(editions.size(), 1));
   const bool is_audited = std::ranges::all_of(std::views::take(audit.were_seen, std::ssize(editions)), std::identity());
-  const bool changes = edition && editions.size() < kMostEditions;
+  const bool changes = edition.has_value();
+  // An edition that no host has finished is of the least use.
+  if (changes && editions.size() >= kMostEditions)
+    editions.erase(schedule.is_being_made(now) ? editions.begin() : editions.end() - 1);
   if (changes) editions.insert(editions.begin(), *std::move(edition));
   const Epoch audited = is_audited ? audit.began : audit.watched->audited;
   if (!menu_.set_watched({audit.function, encode(editions), audited})) return;

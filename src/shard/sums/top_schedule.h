@@ -19,7 +19,9 @@ class AuditSchedule {
   // After the last one that was due has come to a verdict. Otherwise it is due again, ever more rarely.
   void on_verdict(const TopAudit& audit, bool has_changed, Instant now);
 
-  // Whether some host may not yet have made its sums for the newest.
+  // Whether most hosts may not yet have made their sums for the newest edition.
+  bool is_being_made(Instant now) const { return now < making_until_; }
+  // Whether some host may not.
   bool needs_old_editions(Instant now) const;
 
  private:
@@ -27,6 +29,7 @@ class AuditSchedule {
   std::set<Digest> filters_;      // Those that have been audited,
   std::vector<abi::Rank> ranks_;  // for these.
   Instant changed_at_;
+  Instant making_until_;  // Hosts are making their sums, so that an edition that is needed should come soon.
   Instant next_attempt_;
   Duration pause_{};  // Before that.
   Instant next_recent_;

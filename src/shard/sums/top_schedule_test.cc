@@ -41,7 +41,7 @@ class Transcript {
 TEST(AuditSchedule, ListsFirstThenNewFiltersThenTheLatestRowsInTurn) {
   Transcript audits;
   std::vector items{item(1), item(0), item(2), item(3), item(4)};
-  EXPECT_EQ(audits.run(25, items, none), "0e:0 1n:01234 10r:0123 20r:0412 ");
+  EXPECT_EQ(audits.run(25, items, none), "0e:01 1n:0234 10r:0123 20r:0412 ");
   items.push_back(item(5));
   EXPECT_EQ(audits.run(5, items, usual), "25n:05 ");
   EXPECT_EQ(audits.run(15, {item(0)}, from_before_purge), "30e:0 40e:0 ");
@@ -54,11 +54,11 @@ TEST(AuditSchedule, AuditsAllRowsEverMoreRarely) {
   for (int second = 0; second < 1500; ++second) {
     if (const std::string line = audits.run(1, {item(0)}, usual); line.contains('e')) whole += line;
   }
-  EXPECT_EQ(whole, "0e:0 80e:0 240e:0 560e:0 960e:0 1360e:0 ");
+  EXPECT_EQ(whole, "10e:0 90e:0 250e:0 570e:0 970e:0 1370e:0 ");
 }
 
-TEST(AuditSchedule, BacksOffWhileAuditsFail) {
-  EXPECT_EQ(Transcript().run(40, {item(0)}, none, /*succeeds=*/false), "0e:0 1e:0 2e:0 4e:0 8e:0 16e:0 32e:0 ");
+TEST(AuditSchedule, BacksOffWhileAuditsFailAndThenKeepsToTheFilter) {
+  EXPECT_EQ(Transcript().run(40, {item(7)}, none, /*succeeds=*/false), "0e:07 1e:7 2e:7 4e:7 8e:7 16e:7 32e:7 ");
 }
 
 }  // namespace

@@ -40,7 +40,7 @@ struct TakeSurvey {
   Period period;
   std::uint64_t rows = 0;       // To read of each partition.
   std::uint32_t most_keys = 0;  // To name of each top.
-  bool is_urgent = false;       // Calls scan until it is done.
+  bool is_urgent = false;       // It does not wait for spare time.
 };
 
 // Runs the job's function over some live rows of the period, in runs that lie evenly apart. It blocks.
