@@ -14,6 +14,8 @@ using Level = Index::Level;
 // Of Limits::block_rows. To scan a smaller block costs little more than an edge.
 constexpr std::uint32_t kSummedFromOneIn = 256;
 constexpr std::uint32_t kFiledFromOneIn = 16;
+// Adding up this many cells of a top costs about as much as one row.
+constexpr std::size_t kCellsForARow = 4;
 
 std::uint64_t name_of(const rows::Segment* block) { return block->block->summary().sum; }
 
@@ -60,7 +62,9 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   for (auto series = made.begin(); const Recipe& recipe : recipes) {
     if (lacked.size() == most) break;
     // A top's record would cost more than the rows.
-    if (entry.in_memory && recipe.layout != nullptr && entry.block->summary().rows < recipe.layout->cells()) continue;
+    if (entry.in_memory && recipe.layout != nullptr &&
+        entry.block->summary().rows < recipe.layout->cells() / kCellsForARow)
+      continue;
     while (series != made.end() && series->family < recipe.id) ++series;
     if (series == made.end() || series->family != recipe.id || (series->file && !series->is_usable()))
       lacked.push_back(recipe);
