@@ -16,6 +16,8 @@ enum class PlantedFault : std::uint8_t {
   no_floor,
   stale_slice,
   outdated_leader,
+  wrong_sum,
+  wrong_bound,
 };
 
 #ifdef TH_PLANTED

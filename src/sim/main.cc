@@ -78,6 +78,8 @@ void declare_options(CLI::App& app, Options& options) {
                                                  {"second_result", PlantedFault::second_result},
                                                  {"no_floor", PlantedFault::no_floor},
                                                  {"stale_slice", PlantedFault::stale_slice},
+                                                 {"wrong_sum", PlantedFault::wrong_sum},
+                                                 {"wrong_bound", PlantedFault::wrong_bound},
                                                  {"outdated_leader", PlantedFault::outdated_leader}};
   app.add_option_function<std::string>(
          "--plant", [bugs](const std::string& name) { planted_fault = bugs.at(name); }, "Switch a bug on")

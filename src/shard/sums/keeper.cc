@@ -115,7 +115,7 @@ bool Keeper::is_warm(PartitionId partition) const {
 }
 
 bool Keeper::is_ready() const {
-  return menus_.is_settled() && is_composed() && !families_->awaits_keys &&
+  return menus_.is_settled() && is_composed() &&
          std::ranges::all_of(held_partitions(), [this](PartitionId each) { return !leads(each) || is_warm(each); });
 }
 

@@ -13,9 +13,7 @@ Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts&
     if (!program) {
       all.lacks_artifacts = true;
       all.awaits_loading |= is_live(catalog, job.native) && !artifacts.failure(job.native);
-    } else if (item->has_tops() && !menu.watched_by(item->key.function)) {
-      all.awaits_keys = true;
-    } else {
+    } else if (!item->has_tops() || menu.watched_by(item->key.function)) {
       std::vector<Family>& families = all.tables[item->table()].families;
       families.push_back({item, std::move(program), menu.layouts_of(item->key.function),
                           /*by_blocks=*/families.size() >= Room::kFirstFamilies});

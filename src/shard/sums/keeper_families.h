@@ -8,7 +8,8 @@
 
 namespace th::sums {
 
-// The items of one edition of the menu that this node can make, by table. Immutable once it is shared.
+// The items of one edition of the menu that this node can make, by table. A top needs its watched keys first.
+// Immutable once it is shared.
 struct Families {
   struct OfTable {
     std::vector<Family> families;  // In the menu's order.
@@ -25,7 +26,6 @@ struct Families {
   std::map<TableId, OfTable> tables;
   bool lacks_artifacts = false;  // Some item was left out because its artifact is not loaded.
   bool awaits_loading = false;   // And that artifact is live, and has not failed to load.
-  bool awaits_keys = false;      // Some item was left out because its function has no watched keys yet.
 };
 
 }  // namespace th::sums

@@ -33,15 +33,26 @@ void Succession::prepare(std::vector<Heir> heirs, Task done) {
   offload(
       env_, Pool::request, [heirs = std::move(heirs)]() mutable { return wishes_for(std::move(heirs)); },
       [this, done = std::move(done)](std::vector<Use> wishes) mutable {
+        std::set<Digest> with_tops;
+        for (const Use& wish : wishes) {
+          if (wish.wanted && wish.wanted->has_tops()) with_tops.insert(wish.key.function);
+        }
         menus_.propose(std::move(wishes));
-        await(env_.loop.now() + 3 * env_.limits.slicing_patience, std::move(done));
+        await(std::move(with_tops), env_.loop.now(), std::move(done));
       });
 }
 
-void Succession::await(Instant deadline, Task done) {
-  if (keeper_.is_ready() || env_.loop.now() >= deadline) return done();
+// The survey of a function that fails never gives watched keys, so those are not awaited for as long.
+void Succession::await(std::set<Digest> with_tops, Instant began, Task done) {
+  const Duration waited = env_.loop.now() - began;
+  const Duration patience = env_.limits.slicing_patience;
+  std::erase_if(with_tops,
+                [&](const Digest& each) { return waited >= patience / 3 || menus_.menu()->watched_by(each); });
+  if ((with_tops.empty() && keeper_.is_ready()) || waited >= 3 * patience) return done();
   env_.loop.start_timer(kBetweenLooks,
-                        [this, deadline, done = std::move(done)]() mutable { await(deadline, std::move(done)); });
+                        [this, with_tops = std::move(with_tops), began, done = std::move(done)]() mutable {
+                          await(std::move(with_tops), began, std::move(done));
+                        });
 }
 
 }  // namespace th::sums

@@ -18,7 +18,7 @@ class Succession {
 
  private:
   void prepare(std::vector<Heir> heirs, Task done);
-  void await(Instant deadline, Task done);
+  void await(std::set<Digest> with_tops, Instant began, Task done);
 
   Env& env_;
   Artifacts& artifacts_;

@@ -6,6 +6,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
+#include "base/planted.h"
 #include "shard/run/block_rows.h"
 
 namespace th::sums {
@@ -140,7 +141,7 @@ class FunctionPass final : EmitSink {
 
   Result<> add_rows(const Recipe& recipe) {
     const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe.job()));
-    if (rows.empty()) return {};
+    if (rows.empty() || (planted(PlantedFault::wrong_sum) && rows.size() % 7 == 0)) return {};
     std::vector<Portions::Portion> portions;
     for (auto begin = rows.begin(); portions.size() < made_.steps.size(); begin += std::ssize(portions.back()))
       portions.emplace_back(begin, std::lower_bound(begin, rows.end(), (portions.size() + 1) << made_.shift));

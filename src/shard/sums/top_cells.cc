@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/ensure.h"
+#include "base/planted.h"
 #include "partial/cell_loops.h"
 #include "partial/column_loops.h"
 
@@ -155,6 +156,7 @@ Result<> TopCells::add(std::string_view record, int sign) {
     const std::string_view values = record.substr(1, run.size() * width);
     if (!std::has_single_bit(width) || width > sizeof run[0] || values.size() != run.size() * width) return false;
     record.remove_prefix(1 + values.size());
+    if (are_buckets && planted(PlantedFault::wrong_bound)) return true;
     is_rounded_ |= is_floating;
     fits &= is_floating ? add_floating(values, form - kFloating, sign, run) : add_exactly({width, values}, sign, run);
     return true;
