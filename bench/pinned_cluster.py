@@ -192,7 +192,9 @@ def prepare(cluster: Pinned) -> None:
     """
     layout = cluster.layout
     shape = ["--nodes", layout.hosts, "--gateways", layout.gateways, "--partitions", layout.partitions]
-    with cluster.running(*shape, "--replicas", layout.replicas, "--zones", layout.replicas):
+    # A node that starts without this limit removes its stored sums.
+    sums = [option for option in cluster.args.up if option.startswith("--set=stored_sums_percent=")]
+    with cluster.running(*shape, "--replicas", layout.replicas, "--zones", layout.replicas, *sums):
         cluster.load_once(cluster.args.ledger)
 
 
