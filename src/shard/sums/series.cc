@@ -1,5 +1,7 @@
 #include "shard/sums/series.h"
 
+#include <absl/container/fixed_array.h>
+
 #include <map>
 
 #include "base/hash.h"
@@ -28,6 +30,15 @@ std::uint8_t width_for(UInt128 bits) {
 }
 UInt128 bits_of(Int128 value) { return static_cast<UInt128>(value < 0 ? ~value : value); }
 Int128 no_peak_of(std::uint8_t width) { return width > 8 ? kNoPeak : -(Int128{1} << (8 * width - 1)); }
+
+// Whether no value is beyond what a partial may hold.
+bool are_in_range(const abi::Ints& values) {
+  constexpr std::int64_t kMostCarry = kLargestValue >> 64;
+  for (std::size_t at = 0; values.width() == sizeof(abi::Wide) && at < values.size(); ++at) {
+    if (values.wide(at).carry > kMostCarry || values.wide(at).carry < -kMostCarry) return false;
+  }
+  return true;
+}
 
 template <class Value>
 void append_ints(Bytes& out, std::uint8_t width, std::span<const std::uint32_t> cells, Value value_of) {
@@ -158,13 +169,16 @@ Result<Bytes> SeriesWriter::finish(std::vector<SeriesPlace>& places) && {
 }
 
 void PeakTable::raise(rows::Run members, PeakCells& peaks) const {
+  if (members.size() == 0) return;
   values_.visit([&](auto value_at) {
     const auto none = static_cast<decltype(value_at(0))>(no_peak_of(values_.width()));
-    for (std::size_t at = 0; at < cells_.size(); ++at) {
-      auto best = none;
-      for (std::size_t member = members.begin; member < members.end; ++member)
-        best = std::max(best, value_at(member * cells_.size() + at));
-      if (best != none) peaks[cells_[at]] = std::max<Int128>(peaks[cells_[at]], best);
+    absl::FixedArray<decltype(value_at(0))> best(cells_.size(), none);
+    for (std::size_t member = members.begin; member < members.end; ++member) {
+      for (std::size_t at = 0; at < best.size(); ++at)
+        best[at] = std::max(best[at], value_at(member * best.size() + at));
+    }
+    for (std::size_t at = 0; at < best.size(); ++at) {
+      if (best[at] != none) peaks[cells_[at]] = std::max<Int128>(peaks[cells_[at]], best[at]);
     }
   });
 }
@@ -239,7 +253,9 @@ Result<std::int64_t> SeriesReader::add_prefix(const Series& series, std::uint32_
   const std::size_t sums_bytes = legend->sums.size() * place.sum_width;
   if (record->size() < sums_begin + sums_bytes) return damaged(series);
   sums.resize(cells_.sums());
-  abi::Ints(place.sum_width, record->substr(sums_begin, sums_bytes)).visit([&](auto value_at) {
+  const abi::Ints values(place.sum_width, record->substr(sums_begin, sums_bytes));
+  if (!are_in_range(values)) return damaged(series);
+  values.visit([&](auto value_at) {
     for (std::size_t at = 0; const std::uint32_t cell : legend->sums) {
       const auto value = static_cast<UInt128>(Int128{value_at(at++)});
       sums[cell] += sign < 0 ? -value : value;
@@ -273,7 +289,9 @@ Result<PeakTable> SeriesReader::peaks(const Series& series, Bytes& buffer) {
   const std::uint64_t offset = std::uint64_t{place.last_offset} + place.last_bytes + place.legend_bytes;
   const Piece values = TH_TRY(read_sealed(series, offset, place.peaks_bytes, kPeaksNumber, buffer));
   if (!values || legend == nullptr) return PeakTable({}, {});
-  if (values->size() != legend->peaks.size() * place.members * place.peak_width) return damaged(series);
+  if (values->size() != legend->peaks.size() * place.members * place.peak_width ||
+      !are_in_range({place.peak_width, *values}))
+    return damaged(series);
   return PeakTable({place.peak_width, *values}, legend->peaks);
 }
 
