@@ -2,14 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
-#include <ranges>
 
 namespace th {
 namespace {
 
 // Parts of the bar.
 constexpr double kWatchedKey = 0.22;
+constexpr double kMissingKey = 0.33;
 constexpr double kKeyThatStays = 0.12;
 constexpr double kKeyInTheMean = 0.03;  // Lighter ones are taken to spread evenly over the buckets.
 constexpr double kMeanBucket = 0.3;
@@ -40,7 +39,7 @@ double WatchChoice::Sample::sure(double gains, double variance, double deviation
 
 void WatchChoice::weigh(const KeySample& sample, Source source) {
   const TallyRows keys = keys_.insert(read_key_list(sample.keys, keys_.kind()).value());
-  Sample weighed{source, weighed_++};
+  Sample weighed{source};
   most_keys_ = std::max(most_keys_, keys.size() + sample.other_keys);
   if (keys.size() < keep_) return;
   std::vector<KeySample::Weight> best = sample.weights;
@@ -57,16 +56,6 @@ void WatchChoice::weigh(const KeySample& sample, Source source) {
     heavy.gains < kKeyInTheMean ? void(weighed.other_gains += heavy.gains) : weighed.heavy.push_back(heavy);
   }
   samples_.push_back(std::move(weighed));
-}
-
-bool WatchChoice::has_own_leaders() const {
-  if (samples_.empty() || samples_.back().number + 1 != weighed_) return false;
-  std::vector<bool> is_heavy(keys_.size());
-  for (const Heavy& heavy : samples_[0].heavy)
-    is_heavy[heavy.key] = samples_[0].number == 0 && heavy.gains >= kWatchedKey;
-  return std::ranges::any_of(samples_.back().heavy, [&](const Heavy& heavy) {
-    return !is_heavy[heavy.key] && samples_.back().sure(heavy.gains, heavy.variance, kClear) > 2 * kWatchedKey;
-  });
 }
 
 std::int64_t WatchChoice::id(std::uint32_t key) const {
@@ -109,21 +98,27 @@ bool WatchChoice::fails(const WatchList& list) const {
   });
 }
 
-// Enough for the usual period of each filter, but for filters under which the keys are too even.
+bool WatchChoice::is_short(const WatchList& list) const {
+  const std::vector<bool> watched = keys_of(list);
+  return fails(list) || std::ranges::any_of(samples_, [&](const Sample& sample) {
+           return std::ranges::any_of(sample.heavy, [&](const Heavy& heavy) {
+             return !watched[heavy.key] && sample.sure(heavy.gains, heavy.variance, kClear) > kMissingKey;
+           });
+         });
+}
+
+// Enough for the usual period.
 std::optional<std::uint32_t> WatchChoice::choose_bucket_bits() const {
-  std::map<std::uint32_t, std::vector<double>> by_filter;
+  if (samples_.empty()) return std::nullopt;
+  std::vector<double> needs;
   for (const Sample& sample : samples_) {
     double light = sample.other_gains;
     for (const Heavy& heavy : sample.heavy) light += heavy.gains < kWatchedKey ? heavy.gains : 0;
-    by_filter[sample.source.filter].push_back(light / sample.source.spread / kMeanBucket);
+    needs.push_back(light / sample.source.spread / kMeanBucket);
   }
-  std::optional<std::uint32_t> bits;
-  for (std::vector<double>& needs : by_filter | std::views::values) {
-    std::ranges::sort(needs);
-    const double needed = std::ceil(std::log2(std::max(needs[needs.size() / 2], 1.0)));
-    if (needed <= kMostChosenBits) bits = std::max(bits.value_or(kLeastBucketBits), static_cast<std::uint32_t>(needed));
-  }
-  return bits;
+  std::ranges::sort(needs);
+  const double bits = std::ceil(std::log2(std::max<double>(needs[needs.size() / 2], 1 << kLeastBucketBits)));
+  return bits <= kMostChosenBits ? std::optional(static_cast<std::uint32_t>(bits)) : std::nullopt;
 }
 
 std::optional<WatchChoice::Choice> WatchChoice::choose(const WatchList* old, bool may_drop) const {

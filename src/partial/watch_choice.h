@@ -5,7 +5,7 @@
 
 namespace th {
 
-// Chooses the watched keys and the number of buckets of one top, from samples of several periods and filters. A wrong
+// Chooses the watched keys and the number of buckets of one top, from samples of several periods. A wrong
 // choice costs time, and never an answer. See journal/watched-keys.md. One thread.
 //
 // The *bar* of a sample is its k-th sum. Keys with a quarter of that are watched, and there are so many buckets that
@@ -27,17 +27,14 @@ class WatchChoice {
   static std::uint64_t sample_rows(std::uint32_t keep);
 
   struct Source {
-    std::uint32_t filter = 0;  // The same number for all periods of one filter.
     std::uint32_t spread = 1;  // Of a local top, the partitions that were sampled. Each has buckets of its own.
     bool is_certain = false;   // It has all of the table's rows, so even what chance has made heavy counts.
   };
   // The sample is from SampleSum::heaviest().
   void weigh(const KeySample& sample, Source source);
 
-  // Whether the latest sample clearly has a leader that is light in the first one. Otherwise its filter needs no keys
-  // of its own.
-  bool has_own_leaders() const;
-
+  // Whether a key that it lacks is clearly heavy enough to be watched, or it fails().
+  bool is_short(const WatchList& list) const;
   // Whether it should be replaced, if it has been used for windows like the samples.
   bool fails(const WatchList& list) const;
   // Whether the samples have each of its keys.
@@ -55,7 +52,6 @@ class WatchChoice {
   };
   struct Sample {
     Source source;
-    std::size_t number = 0;    // Among all that were weighed.
     std::vector<Heavy> heavy;  // The heaviest first.
     double other_gains = 0;
 
@@ -73,7 +69,6 @@ class WatchChoice {
   std::uint64_t most_keys_ = 0;  // Of any sample.
   KeySet keys_;
   std::vector<Sample> samples_;  // Those whose bar is clear.
-  std::size_t weighed_ = 0;
 };
 
 }  // namespace th

@@ -15,7 +15,7 @@ Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts&
       all.awaits_loading |= is_live(catalog, job.native) && !artifacts.failure(job.native);
     } else if (!item->has_tops() || menu.watched_by(item->key.function)) {
       std::vector<Family>& families = all.tables[item->table()].families;
-      families.push_back({item, std::move(program), menu.layouts_of(item->key.function),
+      families.push_back({item, std::move(program), menu.layouts_of(item->key),
                           /*by_blocks=*/families.size() >= Room::kFirstFamilies});
     }
   }

@@ -84,7 +84,7 @@ Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watc
     hashes_.push_back(checksum(encode(*item)));
   }
   for (const Keys& keys : watched_) {
-    by_function_.try_emplace(keys->function, keys, TopLayout::read_all(keys->lists).value_or(Layouts()));
+    by_function_.try_emplace(keys->function, keys, read_layouts(keys->lists).value_or(std::map<Digest, Layouts>()));
     hashes_.push_back(checksum(encode(*keys)));
   }
   edition_ = {number, hashes_.empty() ? 0 : checksum(encode(hashes_))};
@@ -95,10 +95,18 @@ Menu::Keys Menu::watched_by(const Digest& function) const {
   return found != by_function_.end() ? found->second.first : nullptr;
 }
 
-const Menu::Layouts& Menu::layouts_of(const Digest& function) const {
+const Layouts& Menu::layouts_of(const SumsKey& key) const {
   static const Layouts kNone;
-  const auto found = by_function_.find(function);
-  return found != by_function_.end() ? found->second.second : kNone;
+  const auto found = by_function_.find(key.function);
+  if (found == by_function_.end() || found->second.second.empty()) return kNone;
+  const std::map<Digest, Layouts>& lists = found->second.second;
+  const auto own = lists.find(key.filters);
+  return (own != lists.end() ? own : lists.begin())->second;
+}
+
+bool Menu::has_own_list(const SumsKey& key) const {
+  const auto found = by_function_.find(key.function);
+  return found != by_function_.end() && found->second.second.contains(key.filters);
 }
 
 Menu::Item Menu::find(const SumsKey& key) const {

@@ -64,7 +64,7 @@ bool is_live(const Catalog& catalog, const Digest& native);
 // The item that would serve the job.
 MenuItem item_for(const Job& job, const Subject& subject);
 
-// The keys that have exact sums in the tops of one function, under all its filters. Sent between nodes, and stored.
+// The keys that have exact sums in the tops of one function. Sent between nodes, and stored.
 struct Watched {
   Digest function{};
   Bytes lists;
@@ -77,7 +77,6 @@ class Menu {
   // Each is the same pointer in later editions, until it changes.
   using Item = std::shared_ptr<const MenuItem>;
   using Keys = std::shared_ptr<const Watched>;
-  using Layouts = std::vector<std::shared_ptr<const TopLayout>>;
 
   // A later one is higher.
   struct Edition {
@@ -99,7 +98,9 @@ class Menu {
   Item find(const SumsKey& key) const;
   Keys watched_by(const Digest& function) const;
   // Those of its watched keys, newest first. None if it has no such keys.
-  const Layouts& layouts_of(const Digest& function) const;
+  const Layouts& layouts_of(const SumsKey& key) const;
+  // Whether those are not its function's common ones. For the filters zero: whether it has any.
+  bool has_own_list(const SumsKey& key) const;
 
  private:
   Edition edition_;
@@ -107,7 +108,7 @@ class Menu {
   std::vector<Keys> watched_;
   std::vector<std::uint64_t> hashes_;
   absl::flat_hash_map<SumsKey, Item> by_key_;
-  absl::flat_hash_map<Digest, std::pair<Keys, Layouts>> by_function_;
+  absl::flat_hash_map<Digest, std::pair<Keys, std::map<Digest, Layouts>>> by_function_;
 };
 
 }  // namespace th::sums

@@ -122,7 +122,7 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   };
   const std::shared_ptr<const Menu> menu = menu_();
   const Menu::Item item = menu->find(subject.key);
-  const auto& layouts = menu->layouts_of(subject.key.function);
+  const auto& layouts = menu->layouts_of(subject.key);
   if (!item || (item->has_tops() && layouts.empty())) {
     count(/*lacked=*/true);
     return Served::first_call;

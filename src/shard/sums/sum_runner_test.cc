@@ -41,10 +41,10 @@ class SummingHost : public Host {
     std::vector<Menu::Keys> watched = menu_->watched();
     items.push_back(std::make_shared<const MenuItem>(item_for(job, subject)));
     if (!menu_->watched_by(subject.key.function))
-      watched.push_back(
-          std::make_shared<const Watched>(subject.key.function, encode(std::vector(1, audit(items.back())))));
+      watched.push_back(std::make_shared<const Watched>(
+          subject.key.function, encode(std::vector{WatchedList{.editions = {audit(items.back())}}})));
     menu_ = std::make_shared<const Menu>(items.size(), items, watched);
-    families_.push_back({items.back(), program(), menu_->layouts_of(subject.key.function), by_blocks});
+    families_.push_back({items.back(), program(), menu_->layouts_of(subject.key), by_blocks});
   }
   // Of the functions that are listed from now on.
   void watch_tops() { watches_ = true; }
@@ -103,13 +103,13 @@ class SummingHost : public Host {
  private:
   TopLayout::Edition audit(const Menu::Item& item) {
     if (!watches_) return {};
-    TopAudit audit({{item}, item->job.ranks}, env().limits);
+    TopAudit audit({item->job}, env().limits);
     for (; !audit.is_done(); audit.end_survey()) {
       TakeSurvey request = audit.request(kPartitions);
       request.partitions = setup_for(item->job, versions()).order.targets.partitions;
       audit.take(take_survey(request, *program(), versions(), env().limits), TopAudit::Host::counted);
     }
-    return audit.verdict(nullptr).value();
+    return audit.verdict().value();
   }
 
   bool watches_ = false;

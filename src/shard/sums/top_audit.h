@@ -6,26 +6,23 @@
 
 namespace th::sums {
 
-// One look at whether a function's lists of watched keys still suit its rows: a series of surveys, each of one filter
-// and one period, and then a verdict. It sends nothing itself. One thread at a time.
+// One look at whether a list of watched keys still suits its rows: a survey of each period, and then a verdict. It
+// sends nothing itself. One thread at a time.
 class TopAudit {
  public:
-  // Only one of all periods and all filters can tell that a key is no longer needed.
-  // With `new_filters`, the first item is known, and serves only to compare the others with.
-  enum class Reach : std::uint8_t { recent_periods, new_filters, everything };
-
   struct Scope {
-    std::vector<Menu::Item> items;  // Of one function. The first is likely to pass most rows.
-    std::vector<abi::Rank> ranks;   // The longest of all its items.
-    Reach reach = Reach::everything;
-    bool is_after_purge = false;  // Keys that it does not meet must go.
-    bool is_urgent = false;       // See TakeSurvey.
+    Job job;                                  // With the longest ranks of its function.
+    std::shared_ptr<const TopLayout> newest;  // Null for a first list.
+    bool is_borrowed = false;                 // That is the common one, and the job's filter may need its own.
+    bool is_recent = false;                   // The latest periods alone cannot tell that a key is no longer needed.
+    bool is_after_purge = false;              // Keys that it does not meet must go.
+    bool is_urgent = false;                   // See TakeSurvey.
   };
 
   TopAudit(Scope scope, const Limits& limits);
 
   const Scope& scope() const { return scope_; }
-  bool is_done() const { return item_ == scope_.items.size(); }
+  bool is_done() const;
   // The survey that is due, for so many partitions in all. The caller fills in those of each host.
   TakeSurvey request(std::size_t partitions) const;
   // A spanning top takes only the hosts of that count, and a local one all.
@@ -42,8 +39,8 @@ class TopAudit {
   bool is_table_small() const { return is_table_small_; }
   // Whether the surveys have met each of its keys.
   bool has_seen(const TopLayout& layout) const;
-  // What should replace `newest`, which may be null.
-  std::optional<TopLayout::Edition> verdict(const TopLayout* newest) const;
+  // What should replace the newest edition, if anything.
+  std::optional<TopLayout::Edition> verdict() const;
 
  private:
   struct Top {
@@ -53,18 +50,18 @@ class TopAudit {
     std::uint32_t partitions = 0;
   };
 
-  bool needs_more_periods() const;
+  bool needs_own_list() const;
+  std::optional<TopLayout::Listed> choose(const Top& top, bool& is_due) const;
   Result<> add(const Survey& survey, Host host);
   std::uint32_t longest_top() const;
 
   const Scope scope_;
   const std::uint64_t fewest_keys_;
-  std::size_t item_ = 0;
   std::size_t period_;
   std::optional<std::vector<Top>> tops_;
   bool has_gaps_ = false;
   bool is_table_small_ = false;
-  std::uint64_t rarity_ = 1;  // The rows for each one that passes the filter under way.
+  std::uint64_t rarity_ = 1;  // The rows for each one that passes the filter.
 
   // Of the survey under way.
   std::uint64_t read_rows_ = 0;

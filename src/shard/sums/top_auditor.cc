@@ -17,13 +17,29 @@ constexpr std::uint32_t kLeastKeysOfAFurtherHost = 32;
 // Hosts use an older edition until they have made their sums again.
 constexpr std::size_t kMostEditions = 4;
 
+constexpr std::size_t kMostFilters = 64;  // Of one function. The others use its common list.
+
+std::vector<abi::Rank> longest_ranks(std::span<const Menu::Item> items) {
+  std::vector<abi::Rank> ranks = items[0]->job.ranks;
+  for (const Menu::Item& item : items) {
+    for (std::size_t at = 0; at < ranks.size(); ++at)
+      ranks[at].keep = std::max(ranks[at].keep, rank_at(item->job.ranks, at).keep);
+  }
+  return ranks;
+}
+
+// None if they are damaged.
+std::vector<WatchedList> lists_of(const Menu& menu, const Digest& function) {
+  if (!menu.has_own_list({function})) return {};
+  return decode<std::vector<WatchedList>>(menu.watched_by(function)->lists).value();
+}
+
 }  // namespace
 
 struct TopAuditor::Audit {
   TopAudit steps;
-  Digest function{};
-  Menu::Keys watched;  // As it began. Null for the first list.
-  Menu::Layouts layouts;
+  SumsKey key;
+  Layouts layouts;  // In use as it began.
   Epoch began;
   std::vector<std::pair<NodeId, std::vector<PartitionId>>> hosts;  // In random order.
   std::size_t unanswered = 0;
@@ -39,6 +55,7 @@ TopAuditor::TopAuditor(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifact
       menu_(menu),
       versions_(std::move(versions)),
       spare_time_(env, scheduler),
+      deciding_since_(env.loop.now()),
       next_look_(env.loop),
       audits_(env.metrics.counter("sums_audits_total", "Audits of watched keys that this node has led")),
       editions_(env.metrics.counter("sums_editions_total", "Lists of watched keys that those have changed")) {
@@ -73,26 +90,58 @@ void TopAuditor::look() {
   next_look_.start(kBetweenLooks, [this] { look(); });
   const Instant now = env_.loop.now();
   const std::shared_ptr<const Menu> menu = menu_.menu();
+  if (!menu_.decides()) deciding_since_ = now;
   std::map<Digest, std::vector<Menu::Item>> by_function;
   for (const Menu::Item& item : menu_.decides() ? std::span(menu->items()) : std::span<const Menu::Item>()) {
     if (item->has_tops()) by_function[item->key.function].push_back(item);
   }
-  std::erase_if(schedules_, [&](const auto& each) { return !by_function.contains(each.first); });
-  if (running_ && !schedules_.contains(running_->function)) running_ = nullptr;
-  for (const bool has_list : {false, true}) {
-    if (running_ && (has_list || !running_->watched)) return;
-    for (const auto& [function, items] : by_function) {
-      using enum AuditSchedule::List;
-      const Menu::Keys watched = menu->watched_by(function);
-      if ((watched != nullptr) != has_list) continue;
-      const auto list = !watched ? none : menu_.is_due_for_audit(*watched) ? from_before_purge : usual;
-      AuditSchedule& schedule = schedules_.try_emplace(function, env_.limits.slicing_patience, now).first->second;
-      if (auto scope = schedule.take_due(items, list, now)) return start(*menu, *std::move(scope));
+  std::erase_if(schedules_, [&](const auto& each) {
+    return !by_function.contains(each.first.function) || (each.first.filters != Digest() && !menu->find(each.first));
+  });
+  if (running_ && !schedules_.contains(running_->key)) running_ = nullptr;
+  for (const auto& [function, items] : by_function) {
+    if (running_ && running_->layouts.empty()) return;
+    if (!menu->has_own_list({function})) consider(*menu, {function}, items);
+  }
+  for (const auto& [function, items] : by_function) {
+    if (running_ || !menu->has_own_list({function}) || consider(*menu, {function}, items)) continue;
+    for (std::size_t at = 0; at < items.size() && !running_; ++at) {
+      const SumsKey& key = items[at]->key;
+      const bool is_audited =
+          (at < kMostFilters && !items[at]->job.inputs[0].filters.empty()) || menu->has_own_list(key);
+      if (is_audited) consider(*menu, key, items);
     }
   }
 }
 
-void TopAuditor::start(const Menu& menu, TopAudit::Scope scope) {
+bool TopAuditor::consider(const Menu& menu, const SumsKey& key, std::span<const Menu::Item> items) {
+  using enum AuditSchedule::List;
+  const Instant now = env_.loop.now();
+  const Duration unit = env_.limits.slicing_patience;
+  AuditSchedule& schedule = schedules_.try_emplace(key, unit, now).first->second;
+  AuditSchedule::List list = menu.has_own_list(key) ? own : key.filters == Digest() ? none : common;
+  if (list == own && menu_.is_due_for_audit(*menu.watched_by(key.function))) {
+    const std::vector<WatchedList> lists = lists_of(menu, key.function);
+    const Epoch audited = std::ranges::find(lists, key.filters, &WatchedList::filters)->audited;
+    if (menu_.is_due_for_audit({.audited = audited})) list = from_before_purge;
+  }
+  // A node that has just begun to decide may have just started, and its hosts too.
+  const bool rests = now < deciding_since_ + unit && !schedules_.at({key.function}).is_being_made(now);
+  if (rests && (list == own || list == common)) return false;
+  std::optional<TopAudit::Scope> scope = schedule.take_due(longest_ranks(items), list, now);
+  if (!scope) return false;
+
+  const std::vector<abi::Rank> ranks = std::move(scope->job.ranks);
+  scope->job = (key.filters == Digest() ? items[0] : menu.find(key))->job;
+  scope->job.ranks = ranks;
+  // The common list is of all rows, unless the function fails on those that its filters keep from it.
+  if (key.filters == Digest() && !schedule.has_failed()) scope->job.inputs[0].filters.clear();
+  if (list != none) scope->newest = menu.layouts_of(key)[0];
+  start(menu, key, *std::move(scope));
+  return true;
+}
+
+void TopAuditor::start(const Menu& menu, const SumsKey& key, TopAudit::Scope scope) {
   audits_.Increment();
   std::map<NodeId, std::vector<PartitionId>> led;
   const Catalog& catalog = *cluster_.catalog();
@@ -101,9 +150,8 @@ void TopAuditor::start(const Menu& menu, TopAudit::Scope scope) {
     const NodeId leader = cluster_.router().leader(group);
     led[leader ? leader : catalog.placement[group.value].front()].emplace_back(number);
   }
-  const Digest function = scope.items[0]->key.function;
-  running_ = std::make_shared<Audit>(TopAudit(std::move(scope), env_.limits), function, menu.watched_by(function),
-                                     menu.layouts_of(function), bus_.epochs().now());
+  running_ =
+      std::make_shared<Audit>(TopAudit(std::move(scope), env_.limits), key, menu.layouts_of(key), bus_.epochs().now());
   auto& hosts = running_->hosts;
   hosts.assign(led.begin(), led.end());
   for (std::size_t at = 1; at < hosts.size(); ++at) std::swap(hosts[at], hosts[env_.loop.random() % (at + 1)]);
@@ -146,7 +194,7 @@ void TopAuditor::on_answers(const std::shared_ptr<Audit>& audit, TopAudit::Host 
 void TopAuditor::conclude(const std::shared_ptr<Audit>& audit) {
   const auto judge = [audit] {
     for (const auto& layout : audit->layouts) audit->were_seen.push_back(audit->steps.has_seen(*layout));
-    return audit->steps.verdict(audit->layouts.empty() ? nullptr : audit->layouts[0].get());
+    return audit->steps.verdict();
   };
   offload(env_, Pool::request, judge, [this, audit](std::optional<TopLayout::Edition> edition) {
     if (audit != running_) return;
@@ -158,20 +206,34 @@ void TopAuditor::conclude(const std::shared_ptr<Audit>& audit) {
 
 void TopAuditor::publish(const Audit& audit, std::optional<TopLayout::Edition> edition) {
   const Instant now = env_.loop.now();
-  AuditSchedule& schedule = schedules_.at(audit.function);
-  if (menu_.menu()->watched_by(audit.function) != audit.watched) return;
-
-  using Editions = std::vector<TopLayout::Edition>;
-  Editions editions = audit.layouts.empty() ? Editions() : decode<Editions>(audit.watched->lists).value();
-  if (!schedule.needs_old_editions(now)) editions.resize(std::min<std::size_t>(editions.size(), 1));
-  const bool is_audited = std::ranges::all_of(std::views::take(audit.were_seen, std::ssize(editions)), std::identity());
+  const std::shared_ptr<const Menu> menu = menu_.menu();
+  AuditSchedule& schedule = schedules_.at(audit.key);
+  const auto number = [](const auto& layout) { return layout->edition(); };
+  if (!std::ranges::equal(menu->layouts_of(audit.key), audit.layouts, {}, number, number)) return;
   const bool changes = edition.has_value();
+  if (audit.steps.scope().is_borrowed && !changes) return schedule.on_verdict(audit.steps, changes, now);
+
+  std::vector<WatchedList> lists = lists_of(*menu, audit.key.function);
+  std::erase_if(lists, [&](const WatchedList& list) {
+    return list.filters != Digest() && !menu->find({audit.key.function, list.filters});
+  });
+  // A filter's own list starts with the editions for which it has sums.
+  if (!menu->has_own_list(audit.key))
+    lists.push_back(lists.empty() ? WatchedList()
+                                  : WatchedList{audit.key.filters, lists[0].audited, lists[0].editions});
+  auto& [filters, audited, editions] = *std::ranges::find(lists, audit.key.filters, &WatchedList::filters);
+  if (!schedule.needs_old_editions(now) && editions.size() > 1) editions.resize(1);
+  // Each change of it is a new edition of the menu.
+  if ((editions.empty() || menu_.is_due_for_audit({.audited = audited})) &&
+      std::ranges::all_of(std::views::take(audit.were_seen, std::ssize(editions)), std::identity())) {
+    audited = audit.began;
+  }
   // An edition that no host has finished is of the least use.
   if (changes && editions.size() >= kMostEditions)
     editions.erase(schedule.is_being_made(now) ? editions.begin() : editions.end() - 1);
   if (changes) editions.insert(editions.begin(), *std::move(edition));
-  const Epoch audited = is_audited ? audit.began : audit.watched->audited;
-  if (!menu_.set_watched({audit.function, encode(editions), audited})) return;
+  const Epoch earliest = std::ranges::min_element(lists, {}, &WatchedList::audited)->audited;
+  if (!menu_.set_watched({audit.key.function, encode(lists), earliest})) return;
   schedule.on_verdict(audit.steps, changes, now);
   if (!changes) return;
   TH_PROBE("sums.new_edition");

@@ -24,7 +24,9 @@ class TopAuditor {
 
   void serve(TakeSurvey request, Done<Survey> done);
   void look();
-  void start(const Menu& menu, TopAudit::Scope scope);
+  // Whether it has started an audit.
+  bool consider(const Menu& menu, const SumsKey& key, std::span<const Menu::Item> items);
+  void start(const Menu& menu, const SumsKey& key, TopAudit::Scope scope);
   void ask(const std::shared_ptr<Audit>& audit, TopAudit::Host hosts);
   void on_answers(const std::shared_ptr<Audit>& audit, TopAudit::Host hosts);
   void conclude(const std::shared_ptr<Audit>& audit);
@@ -39,8 +41,9 @@ class TopAuditor {
   SpareTime spare_time_;
   std::size_t open_surveys_ = 0;
 
-  std::map<Digest, AuditSchedule> schedules_;  // By function.
-  std::shared_ptr<Audit> running_;             // The answers of any other are dropped.
+  std::map<SumsKey, AuditSchedule> schedules_;  // The filters of a common list are zero.
+  Instant deciding_since_;
+  std::shared_ptr<Audit> running_;  // The answers of any other are dropped.
   Timer next_look_;
   prometheus::Counter& audits_;
   prometheus::Counter& editions_;

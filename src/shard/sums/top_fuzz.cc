@@ -55,8 +55,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const TopFunction function{.is_local = size % 2 == 0};
   const auto layout = function.watching({{1, 0}, {2, 0}}, 2);
   read_record(*layout, parts[1]);
-  if (const auto layouts = sums::TopLayout::read_all(parts[0])) {
-    for (const auto& each : *layouts) read_record(*each, parts[1]);
+  if (const auto lists = sums::read_layouts(parts[0])) {
+    for (const auto& each : *lists | std::views::values | std::views::join) read_record(*each, parts[1]);
   }
   weigh_sample(parts[2], layout->tops()[0].list);
 

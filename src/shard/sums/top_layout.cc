@@ -19,12 +19,16 @@ Result<std::shared_ptr<const TopLayout>> TopLayout::make(const Edition& edition)
   return layout;
 }
 
-Result<std::vector<std::shared_ptr<const TopLayout>>> TopLayout::read_all(std::string_view watched) {
-  std::vector<std::shared_ptr<const TopLayout>> layouts;
-  if (watched.empty()) return layouts;
-  const auto editions = TH_TRY(decode<std::vector<Edition>>(watched));
-  for (const Edition& edition : editions) layouts.push_back(TH_TRY(make(edition)));
-  return layouts;
+Result<std::map<Digest, Layouts>> read_layouts(std::string_view watched) {
+  std::map<Digest, Layouts> all;
+  const auto lists = TH_TRY(decode<std::vector<WatchedList>>(watched));
+  for (const WatchedList& list : lists) {
+    for (const TopLayout::Edition& edition : list.editions)
+      all[list.filters].push_back(TH_TRY(TopLayout::make(edition)));
+  }
+  if (lists.empty() || lists[0].filters != Digest() || all.size() != lists.size())
+    return fail(Code::corrupt, "bad_watch_list", "a list of watched keys is missing");
+  return all;
 }
 
 }  // namespace th::sums

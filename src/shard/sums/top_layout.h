@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
+#include "base/ids.h"
 #include "partial/watch_list.h"
 
 namespace th::sums {
@@ -40,8 +42,6 @@ class TopLayout {
   static constexpr std::size_t kMostCells = 1 << 17;
 
   static Result<std::shared_ptr<const TopLayout>> make(const Edition& edition);
-  // Of MenuItem::watched, which is an encoded list of editions, newest first. No bytes give none.
-  static Result<std::vector<std::shared_ptr<const TopLayout>>> read_all(std::string_view watched);
 
   // Zero if it has no top.
   std::uint64_t edition() const { return edition_; }
@@ -54,5 +54,17 @@ class TopLayout {
   std::vector<Top> tops_;
   std::size_t cells_ = 0;
 };
+
+// Watched::lists encodes a vector of these. The first is the function's common list. A filter under which other keys
+// lead has one of its own.
+struct WatchedList {
+  Digest filters{};                          // As in SumsKey. Zero for the common one.
+  Epoch audited;                             // As in Watched.
+  std::vector<TopLayout::Edition> editions;  // Newest first.
+};
+
+using Layouts = std::vector<std::shared_ptr<const TopLayout>>;
+// By their filters. It fails unless each has an edition, and one is the common list.
+Result<std::map<Digest, Layouts>> read_layouts(std::string_view watched);
 
 }  // namespace th::sums
