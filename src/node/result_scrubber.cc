@@ -1,5 +1,6 @@
 #include "node/result_scrubber.h"
 
+#include "base/background.h"
 #include "base/limits.h"
 
 namespace th {
@@ -43,16 +44,18 @@ void ResultScrubber::begin_pass() {
 }
 
 void ResultScrubber::check_file_before(std::uint64_t number) {
-  offload(
-      env_, Pool::storage, [&store = env_.key_values, number] { return store.check_file_before(number); },
-      [this](const std::optional<KeyValueStore::CheckedFile>& file) {
-        if (file) {
-          return timer_.start(pause_after(file->size_bytes, env_.limits),
-                              [this, next = file->number] { check_file_before(next); });
-        }
-        const Duration rest = pass_began_ + env_.limits.scrub_interval - env_.loop.now();
-        timer_.start(std::max(rest, kLeastRest), [this] { begin_pass(); });
-      });
+  if (!BackgroundWork::may_start())
+    return timer_.start(BackgroundWork::kRetryDelay, [this, number] { check_file_before(number); });
+  offload(env_, Pool::storage,
+          in_the_background([&store = env_.key_values, number] { return store.check_file_before(number); }),
+          [this](const std::optional<KeyValueStore::CheckedFile>& file) {
+            if (file) {
+              return timer_.start(pause_after(file->size_bytes, env_.limits),
+                                  [this, next = file->number] { check_file_before(next); });
+            }
+            const Duration rest = pass_began_ + env_.limits.scrub_interval - env_.loop.now();
+            timer_.start(std::max(rest, kLeastRest), [this] { begin_pass(); });
+          });
 }
 
 }  // namespace th

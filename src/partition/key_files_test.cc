@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 
+#include "base/background_testing.h"
 #include "base/metrics.h"
 #include "partition/test_model.h"
 #include "rows/index/table_keys.h"
@@ -263,6 +264,19 @@ TEST_F(KeyFilesTest, ALargeTableThatNobodyReadsByKeyIsIndexedForDeletes) {
   world.run_for(15s);
   EXPECT_LE(block_reads([&] { erase(key(7)); }), kReadsOfNewBlocks);
   EXPECT_FALSE(key_files_hold("note-08"));
+}
+
+TEST_F(KeyFilesTest, OnlyFilesThatCallsNeedPassTheBudget) {
+  for (const std::string& path : key_files()) ASSERT_TRUE(host.disk().files().remove(path));
+  boot();
+  FakeBudget budget;
+  budget.room = false;
+  world.run_for(15s);
+  EXPECT_TRUE(key_files().empty());
+  expect_scan(notes, key(7));
+  world.run_for(2s);
+  EXPECT_EQ(key_files().size(), 3);
+  EXPECT_EQ(budget.waits, 0);
 }
 
 TEST_F(KeyFilesTest, AColumnJoinsTheFilesOnceItIsRead) {

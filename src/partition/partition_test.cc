@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "base/background_testing.h"
 #include "base/metrics.h"
 #include "partition/test_rig.h"
 
@@ -291,6 +292,22 @@ TEST_F(PartitionTest, R4_TheScrubFindsDamageThatNoCallReads) {
   host.disk().flip_bit(replica->path(replica->stored().files.at(0)), 200);
   world.run_for(world.limits().scrub_interval);
   EXPECT_EQ(replica->host().damage.size(), 1);
+}
+
+TEST_F(PartitionTest, TheScrubAndTidyMergesWaitForRoomInTheBudget) {
+  FakeBudget budget;
+  budget.room = false;
+  for (int first = 0; first < 3000; first += 300) fill(first, first + 300);
+  ASSERT_TRUE(replica->checkpoint());
+  const auto total = [&](const char* name) { return env->metrics.counter(name, "").Value(); };
+  world.run_for(1min);
+  EXPECT_EQ(total("scrubbed_bytes_total") + total("compacted_rows_total"), 0);
+  budget.room = true;
+  world.run_for(1s);
+  ASSERT_TRUE(replica->checkpoint());
+  world.run_for(2 * world.limits().scrub_interval);
+  EXPECT_GT(total("compacted_rows_total"), 0);
+  EXPECT_GT(total("scrubbed_bytes_total"), 0);
 }
 
 TEST_F(PartitionTest, AMissingBlockIsDamage) {

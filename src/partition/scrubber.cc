@@ -1,5 +1,6 @@
 #include "partition/scrubber.h"
 
+#include "base/background.h"
 #include "base/limits.h"
 #include "base/log.h"
 
@@ -35,6 +36,9 @@ void Scrubber::begin_pass() {
 }
 
 void Scrubber::step() {
+  if (!BackgroundWork::may_start())
+    return on_storage_after(env_, BackgroundWork::kRetryDelay, weak_from_this(), &Scrubber::step);
+  const BackgroundWork background;
   std::uint64_t done_bytes = 0;
   while (done_bytes < kStepBytes) {
     const auto size_bytes = advance();

@@ -6,7 +6,7 @@ namespace th {
 
 // Passes slowly over every partition of the node. It checks each block file, so that damage is repaired before a call
 // or a failover needs the block, and rewrites the blocks that hold deleted rows, so that those leave the disk. Its
-// steps run on Pool::storage, one at a time.
+// steps run on Pool::storage, one at a time, as background work.
 class Scrubber : public std::enable_shared_from_this<Scrubber> {
  public:
   explicit Scrubber(std::shared_ptr<Upkeep> upkeep);

@@ -1,5 +1,6 @@
 #include "partition/upkeep.h"
 
+#include "base/background.h"
 #include "base/check.h"
 #include "base/limits.h"
 
@@ -104,6 +105,24 @@ void Upkeep::count_write_ids(std::span<const std::weak_ptr<Partition>> partition
   write_id_bytes_.Set(static_cast<double>(total));
 }
 
+// Returns the rows merged. Thrifty merges pass the budget, since writes that pour in would leave ever more blocks.
+std::uint64_t Upkeep::merge_round(std::span<const std::weak_ptr<Partition>> partitions, rows::Effort effort) {
+  std::uint64_t merged = 0;
+  for (std::size_t finished = 0; finished < partitions.size() && merged < kRoundRows; ++next_partition_) {
+    const auto partition = partitions[next_partition_ % partitions.size()].lock();
+    std::uint32_t rows = 0;
+    if (partition && partition->untidy()) {
+      std::optional<BackgroundWork> background;
+      if (effort == rows::Effort::tidy) background.emplace();
+      if (background && !BackgroundWork::may_start()) break;
+      rows = partition->compact(effort);
+    }
+    merged += rows;
+    finished = rows > 0 ? 0 : finished + 1;
+  }
+  return merged;
+}
+
 void Upkeep::run_round() {
   const bool trim_again = trim_cache();
   const auto all = partitions();
@@ -112,14 +131,7 @@ void Upkeep::run_round() {
   const bool has_room = has_spare_memory();
   count_write_ids(all);
   const rows::Effort effort = choose_effort();
-  std::uint64_t merged = 0;
-  for (std::size_t finished = 0; has_room && finished < all.size() && merged < kRoundRows;) {
-    const auto partition = all[next_partition_ % all.size()].lock();
-    const std::uint32_t rows = partition && partition->untidy() ? partition->compact(effort) : 0;
-    merged += rows;
-    finished = rows > 0 ? 0 : finished + 1;
-    ++next_partition_;
-  }
+  const std::uint64_t merged = has_room ? merge_round(all, effort) : 0;
   count_merged(merged);
 
   if (merged >= kRoundRows && effort == rows::Effort::thrifty) {

@@ -43,6 +43,7 @@ class Upkeep : public std::enable_shared_from_this<Upkeep> {
   void run_round();
   bool trim_cache();
   rows::Effort choose_effort();
+  std::uint64_t merge_round(std::span<const std::weak_ptr<Partition>> partitions, rows::Effort effort);
   void count_write_ids(std::span<const std::weak_ptr<Partition>> partitions);
   void hold_to_budget(std::span<const std::weak_ptr<Partition>> partitions);
 

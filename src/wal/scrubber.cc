@@ -1,5 +1,6 @@
 #include "wal/scrubber.h"
 
+#include "base/background.h"
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/log.h"
@@ -23,17 +24,19 @@ void Scrubber::check(std::uint64_t segment, std::uint64_t last) {
     const Duration rest = std::max(pass_began_ + env_.limits.scrub_interval - env_.loop.now(), 0us);
     return timer_.start(rest, [this] { begin_pass(); });
   }
-  offload(
-      env_, Pool::storage, [&files = files_, segment] { return files.verify(segment); },
-      [this, segment, last](const Result<std::uint64_t>& size_bytes) {
-        if (!size_bytes) {
-          TH_PROBE("wal.scrub_found_damage");
-          log::error("{}; the node makes checkpoints to do without that part of its log", size_bytes.error().detail);
-          on_damage_(segment);
-        }
-        const Duration pause(size_bytes.value_or(0) * 1'000'000 / env_.limits.scrub_bytes_per_s);
-        timer_.start(pause, [this, segment, last] { check(segment + 1, last); });
-      });
+  if (!BackgroundWork::may_start())
+    return timer_.start(BackgroundWork::kRetryDelay, [this, segment, last] { check(segment, last); });
+  offload(env_, Pool::storage, in_the_background([&files = files_, segment] { return files.verify(segment); }),
+          [this, segment, last](const Result<std::uint64_t>& size_bytes) {
+            if (!size_bytes) {
+              TH_PROBE("wal.scrub_found_damage");
+              log::error("{}; the node makes checkpoints to do without that part of its log",
+                         size_bytes.error().detail);
+              on_damage_(segment);
+            }
+            const Duration pause(size_bytes.value_or(0) * 1'000'000 / env_.limits.scrub_bytes_per_s);
+            timer_.start(pause, [this, segment, last] { check(segment + 1, last); });
+          });
 }
 
 }  // namespace th::wal

@@ -22,6 +22,7 @@
 #include "os/disk/rocks_faults.h"
 #include "os/disk/rocks_flusher.h"
 #include "os/disk/rocks_history.h"
+#include "os/disk/rocks_pacer.h"
 #include "os/disk/rocks_stalls.h"
 #include "results/records.h"
 
@@ -170,6 +171,7 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
   options.avoid_flush_during_shutdown = true;
   options.info_log = std::make_shared<NodeLogger>();
   handle_disk_faults(options, refused);
+  compact_in_the_background(options);
   options.disable_auto_compactions = true;  // Until pace_compactions() has seen room for them.
   options.max_manifest_file_size = 16_MiB;
   options.stats_dump_period_sec = 0;
@@ -181,6 +183,7 @@ rocksdb::Options database_options(const Limits& limits, RefusedFiles& refused) {
 // the system refuses ends the process. So an empty database in memory starts them with the node, and keeps them.
 void start_shared_threads() {
   [[maybe_unused]] static rocksdb::DB* const kKeeper = [] {
+    start_rocks_threads(kBackgroundJobs - 1);
     rocksdb::Options options;
     options.create_if_missing = true;
     options.env = rocksdb::NewMemEnv(rocksdb::Env::Default());

@@ -8,9 +8,11 @@
 #include <random>
 #include <thread>
 
+#include "base/background_testing.h"
 #include "base/check.h"
 #include "base/hash.h"
 #include "base/log.h"
+#include "os/disk/rocks_stalls.h"
 #include "os/loop/test_support.h"
 #include "results/records.h"
 
@@ -109,6 +111,17 @@ TEST_F(Rocks, ACompactionGivesTheResultsOfEachGroupFilesOfTheirOwn) {
   while ((files = files_if_compacted()).empty()) std::this_thread::sleep_for(10ms);
   EXPECT_EQ(files.size(), 4);
   for (const auto& file : files) EXPECT_EQ(file.smallestkey.substr(0, 2), file.largestkey.substr(0, 2));
+}
+
+TEST_F(Rocks, CompactionsGiveWayToCallsAndFlushesDoNot) {
+  FakeBudget budget;
+  for (int flush = 0; flush < RocksStalls::kFilesToCompact; ++flush) {
+    EXPECT_EQ(budget.waits, 0);
+    ASSERT_TRUE(store->write({{"a", "first"}, {"b", "last"}}) && store->flush());
+  }
+  while (budget.waits == 0) std::this_thread::sleep_for(10ms);
+  while (budget.charges <= budget.waits) std::this_thread::sleep_for(10ms);
+  store.reset();
 }
 
 TEST_F(Rocks, R4_AFlippedBitInATableSetsTheStoreAside) {

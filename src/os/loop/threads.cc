@@ -102,6 +102,11 @@ void WorkerPool::post(Task task) {
   });
 }
 
+unsigned WorkerPool::tasks() const {
+  const State state = state_.load();
+  return state.threads - state.sleeping - state.waking + state.queued;
+}
+
 std::optional<Instant> WorkerPool::review(Instant now) {
   if (now < hire_at_ && !state_.load().is_idle()) return hire_at_;
   update(1, [](State& state) { state.watched = state.queued > 0; }, Hiring::overdue);
@@ -199,6 +204,10 @@ unsigned ThreadPools::width(Pool pool) const {
       return cores_;
   }
   return 1;
+}
+
+bool ThreadPools::calls_fill_cores() const {
+  return pools_[std::to_underlying(Pool::request)]->tasks() + pools_[std::to_underlying(Pool::scan)]->tasks() >= cores_;
 }
 
 void ThreadPools::stop_all_but(Pool spared) {

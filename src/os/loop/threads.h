@@ -32,6 +32,8 @@ class WorkerPool {
   ~WorkerPool();
 
   void post(Task task);
+  // About how many are running or queued.
+  unsigned tasks() const;
   // Waits for the running tasks, and destroys the rest without running them.
   void stop();
 
@@ -86,6 +88,8 @@ class ThreadPools final : public Executor {
 
   void post(Pool pool, Task task) override { pools_[std::to_underlying(pool)]->post(std::move(task)); }
   unsigned width(Pool pool) const override;
+  // Whether calls have a task for every core.
+  bool calls_fill_cores() const;
   void stop(Pool pool) { pools_[std::to_underlying(pool)]->stop(); }
   void stop_all_but(Pool spared);
   void stop();

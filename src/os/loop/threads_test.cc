@@ -97,6 +97,21 @@ TEST_F(Pools, AThreadAskedForByALowPriorityWorkerStillGetsItsOwnPriority) {
   pools.stop();
 }
 
+TEST(ThreadPools, CallsFillTheCoresWhileEachHasAScanOrARequest) {
+  EventLoop loop;
+  ThreadPools pools(loop, 2);
+  std::promise<void> release;
+  const auto hold = [released = release.get_future().share()] { released.wait(); };
+  pools.post(Pool::storage, hold);
+  pools.post(Pool::scan, hold);
+  while (pools.calls_fill_cores()) std::this_thread::yield();  // A new thread counts until it has found no work.
+  pools.post(Pool::request, hold);
+  EXPECT_TRUE(pools.calls_fill_cores());
+  release.set_value();
+  while (pools.calls_fill_cores()) std::this_thread::yield();
+  pools.stop();
+}
+
 TEST_F(Pools, TasksPostedAfterTheStopAreDestroyedWithoutRunning) {
   const auto captured = std::make_shared<int>(0);
   pools.stop();

@@ -16,8 +16,8 @@ std::uint64_t raise_file_limit();
 // connect.
 void reserve_descriptors(std::uint64_t count);
 
-// The allocator asks for huge pages for the whole heap, which spares scans many TLB misses. But it would double the
-// memory of a small node, so a node starts with them forbidden.
+// Large guests ask for huge pages, and so may MALLOC_CONF or the system. But they could double the memory of a small
+// node, so a node starts with them forbidden.
 void allow_huge_pages(bool allowed);
 
 // Calls `stop` on the loop at the first SIGTERM or SIGINT. The same signal again ends the process at once. One a

@@ -14,6 +14,7 @@
 #include "os/net/build_mark.h"
 #include "os/net/peer_network.h"
 #include "os/net/secret.h"
+#include "os/process/background_budget.h"
 #include "os/process/control_group.h"
 #include "os/process/data_folder.h"
 #include "os/process/logging.h"
@@ -35,6 +36,8 @@ constexpr Duration kLongestStop = 20s;
 constexpr Duration kLongestSending = kLongestStop - 3s;  // The rest is for closing the stores.
 constexpr Duration kLongestArchiveCall = 3s;             // At a stop. The next keeper repeats what is cut off.
 constexpr Duration kWordPoll = 500ms;                    // An operator waits for it.
+// A read takes this long only behind many others.
+constexpr Duration kQueuedRead = 20ms;
 
 // All that can be refused, gathered before any thread starts.
 struct Resources {
@@ -155,6 +158,8 @@ class Runtime {
 
   Result<> run(NodeOptions options, std::uint64_t memory_bytes) {
     const MemoryWatch memory(memory_bytes, metrics_);
+    const SpareTimeBudget::Watch budget(
+        metrics_, [this] { return pools_.calls_fill_cores() || disk_.read_delay_exceeds(kQueuedRead); });
     const StopSignal signal(loop_, [this] { stop(); });
     options.inspect_machine = [this](NodeReport& report) {
       report.certificate_ends_s = certificate_ends_s_;

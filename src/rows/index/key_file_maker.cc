@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/background.h"
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
@@ -15,6 +16,8 @@ namespace {
 // call that reads them.
 constexpr std::uint32_t kLeastPagesInABlock = 128;
 constexpr std::uint32_t kMostPagesInABlock = 512;
+
+constexpr std::size_t kPagesAtOnce = 1024;  // One column of them takes a few milliseconds.
 
 // A row's move, and its value in the column in hand.
 constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(std::int64_t);
@@ -88,6 +91,7 @@ Result<> Maker::place_rows() {
   Numbering<std::int64_t> keys;
   std::vector<std::uint32_t> next_place;  // By the number of a key. Until they are placed, the count of its rows.
   for (const auto& block : blocks_) {
+    BackgroundWork::give_way();
     const CodedTokens coded = TH_TRY(block->read_keys(key_position_, shape_.type(key_position_)));
     const KeyIndex index(coded);
     std::vector<std::int64_t> tokens = coded.tokens;
@@ -159,6 +163,7 @@ Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes,
   std::vector<std::shared_ptr<const void>> text_owners;
   nulls_.clear();
   for (std::size_t at = 0; at < blocks_.size(); ++at) {
+    BackgroundWork::give_way();
     const ColumnValues column = TH_TRY(blocks_[at]->read_column(position, type));
     if (type == ColumnType::string) {
       std::vector<std::uint32_t> codes;
@@ -176,6 +181,7 @@ Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes,
   std::vector<std::size_t> sizes_before;
   std::uint64_t added_bytes = 0;
   for (std::size_t page = 0; page < pages_.size() && added_bytes <= most_bytes; ++page) {
+    if (page % kPagesAtOnce == 0) BackgroundWork::give_way();
     sizes_before.push_back(pages_[page].size());
     const Run places = page_places_[page];
     const auto nulls = nulls_.empty() ? std::span(nulls_) : std::span(nulls_).subspan(places.begin, places.size());

@@ -1,5 +1,6 @@
 #include "rows/index/key_files.h"
 
+#include "base/background.h"
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/limits.h"
@@ -193,6 +194,8 @@ KeyFiles::Step KeyFiles::step(bool rested) {
     return Step::removed_a_file;
   }
   if (plan->urgent || rested) {
+    std::optional<BackgroundWork> background;
+    if (!plan->urgent) background.emplace();
     auto made = make(*layout, *plan, demand);
     if (made) {
       std::ranges::set_difference(demand.positions, (*made)->positions(), std::back_inserter(unfit_));

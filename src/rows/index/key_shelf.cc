@@ -1,9 +1,9 @@
 #include "rows/index/key_shelf.h"
 
+#include "base/background.h"
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/log.h"
-#include "env/on_storage.h"
 #include "rows/block/block_cache.h"
 #include "rows/index/key_files.h"
 
@@ -71,8 +71,17 @@ void KeyShelf::enqueue(std::weak_ptr<KeyFiles> table) {
   const std::lock_guard lock(queue_mutex_);
   queue_.push_back(std::move(table));
   // The pause lets the calls of a burst all name their columns before the first file is made.
-  if (!std::exchange(running_, true))
-    on_storage_after(env_, env_.limits.compaction_interval, weak_from_this(), &KeyShelf::take_turn);
+  if (!std::exchange(running_, true)) take_turn_after(env_.limits.compaction_interval);
+}
+
+void KeyShelf::take_turn_after(Duration delay) {
+  Task turn = [weak = weak_from_this()] {
+    if (const auto shelf = weak.lock()) shelf->take_turn();
+  };
+  env_.loop.post([&env = env_, delay, turn = std::move(turn)]() mutable {
+    env.loop.start_timer(delay,
+                         [&env, turn = std::move(turn)]() mutable { env.executor.post(Pool::spare, std::move(turn)); });
+  });
 }
 
 void KeyShelf::take_turn() {
@@ -82,30 +91,21 @@ void KeyShelf::take_turn() {
   lock.unlock();
 
   const Instant start = env_.loop.now();
-  const KeyFiles::Step step = table ? table->step(unhurried_) : KeyFiles::Step::nothing_to_do;
+  const KeyFiles::Step step =
+      table ? table->step(start >= rested_at_ && BackgroundWork::may_start()) : KeyFiles::Step::nothing_to_do;
   if (step == KeyFiles::Step::made_a_file) {
     made_.Increment();
     const Instant now = env_.loop.now();
     rested_at_ = now + (now - start) * kRestPerWork;
   }
-  // A failure also puts a file off, so a turn that could have made one is followed by one that cannot.
-  unhurried_ = unhurried_ ? step == KeyFiles::Step::nothing_to_do || step == KeyFiles::Step::removed_a_file
-                          : step == KeyFiles::Step::put_off && start >= rested_at_;
   put_off_ = step == KeyFiles::Step::put_off ? put_off_ + 1 : 0;
 
   lock.lock();
   running_ = !queue_.empty();
-  unhurried_ = unhurried_ && running_;
   if (!running_) return;
   const bool all_wait = put_off_ >= queue_.size();
   if (all_wait) put_off_ = 0;
-  if (unhurried_) {
-    return env_.executor.post(Pool::spare, [weak = weak_from_this()] {
-      if (const auto shelf = weak.lock()) shelf->take_turn();
-    });
-  }
-  on_storage_after(env_, all_wait ? env_.limits.compaction_interval : Duration(0), weak_from_this(),
-                   &KeyShelf::take_turn);
+  take_turn_after(all_wait ? env_.limits.compaction_interval : Duration(0));
 }
 
 }  // namespace th::rows

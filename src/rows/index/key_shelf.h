@@ -37,11 +37,12 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   std::optional<std::vector<std::uint32_t>> shared_demand(const std::shared_ptr<const Shape>& shape,
                                                           std::uint32_t key_position);
 
-  // Runs the table's steps until it has none left. One step runs at a time, which bounds their memory. Pool::storage
-  // goes before scans, so a file that no call needs is made on Pool::spare, where it cannot stall a host's only core.
+  // Runs the table's steps until it has none left. One step runs at a time, which bounds their memory. They run on
+  // Pool::spare, since Pool::storage goes before scans and would stall a host's only core for seconds.
   void enqueue(std::weak_ptr<KeyFiles> table);
 
  private:
+  void take_turn_after(Duration delay);
   void take_turn();
 
   Env& env_;
@@ -64,7 +65,6 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   bool running_ = false;
 
   // For turns only.
-  bool unhurried_ = false;  // The turn is on Pool::spare.
   Instant rested_at_;
   std::size_t put_off_ = 0;  // Turns in a row that had to wait for that.
 };

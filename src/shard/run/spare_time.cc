@@ -1,5 +1,7 @@
 #include "shard/run/spare_time.h"
 
+#include "base/background.h"
+
 namespace th {
 namespace {
 
@@ -23,9 +25,9 @@ void SpareTime::run(Task work, Task done) {
 
 void SpareTime::look() {
   const Instant began = env_.loop.now();
-  if (scheduler_.idle_workers() == 0 && began < waits_since_ + kLongestWait)
-    return timer_.start(kBetweenLooks, [this] { look(); });
-  offload(env_, Pool::spare, std::move(tasks_.front().first), [this, began] {
+  const bool has_turn = scheduler_.idle_workers() > 0 || began >= waits_since_ + kLongestWait;
+  if (!has_turn || !BackgroundWork::may_start()) return timer_.start(kBetweenLooks, [this] { look(); });
+  offload(env_, Pool::spare, in_the_background(std::move(tasks_.front().first)), [this, began] {
     worked_s_.Increment(std::chrono::duration<double>(env_.loop.now() - began).count());
     tasks_.front().second();
     tasks_.pop_front();

@@ -7,10 +7,10 @@ namespace th {
 
 // Runs the short tasks that no call waits for, one at a time and in order, on Pool::spare. Each starts when the
 // scheduler has an idle worker. So they use all of an idle core, and a backlog of calls grows by one task at most. They
-// are no part of Scheduler::busy(). Loop thread only.
+// are background work (base/background.h), and no part of Scheduler::busy(). Loop thread only.
 class SpareTime {
  public:
-  // A task starts anyway after this long. That gives the making of slices a thirtieth of a full core.
+  // After this long a task needs no idle worker, but only room in the budget.
   static constexpr Duration kLongestWait = 400ms;
 
   SpareTime(Env& env, const Scheduler& scheduler);
