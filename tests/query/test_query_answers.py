@@ -1,14 +1,17 @@
 """Random queries give DuckDB's answers: from scans and from slices, after writes, and through a failover."""
 
+import json
 import os
 import random
 from collections import Counter
+from pathlib import Path
 
 import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 from sql_questions import Questions, Twins, ask
 from sql_relations import Relations, add_accounts, add_small_tables
+from test_old_keys import upgrade
 
 # For a longer run, name other seeds, as in TALLYHOST_QUERY_SEEDS=100-199.
 FIRST, LAST = map(int, os.environ.get("TALLYHOST_QUERY_SEEDS", "1-2").split("-"))
@@ -59,6 +62,18 @@ def test_random_joins_whose_groups_are_too_many(start_cluster: StartCluster, see
     assert outcomes["rows"] > 30
     several = "select max(id * (select tid from t_tags where sort = kind) % id) from t"
     assert "several rows" in ask(cluster, several).json()["detail"]
+
+
+def test_random_statements_before_an_upgrade_has_finished(start_cluster: StartCluster, tmp_path: Path) -> None:
+    """Hosts then get only functions that the release before knows, so the coordinator does more."""
+    cluster, token = upgrade(start_cluster, tmp_path, "topics-0.8.0")
+    file = cluster.dir / "cluster.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"token": token}))
+    assert cluster.status()["level"] == 2
+    twins = Twins(cluster, "early", seed=3, rows=1000)
+    add_small_tables(twins, seed=3)
+    relations = Relations(random.Random(3), twins.table)
+    assert Counter(twins.compare(relations.query()) for _ in range(150))["rows"] > 90
 
 
 @SEEDS

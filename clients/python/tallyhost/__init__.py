@@ -1,4 +1,7 @@
-"""A client for Tallyhost that gives every call, write and change one key, and repeats it until the answer is final."""
+"""A client for Tallyhost that gives every call of a service, write and change one key.
+
+It repeats each request until the answer is final.
+"""
 
 from __future__ import annotations
 
