@@ -1,0 +1,46 @@
+# SQL as a relational tree
+
+SQL answered 11 of a risk team's 25 questions, which a model had typed before it read the manual. It had one table, no plain rows, no subqueries and no windows, and tools wrap every query in a subquery.
+The engine could do the work: the SDK answered 24. What was added had to stay exact, move only bounded partials, keep the reuse and the proved tops of the statements that worked, and run beside hosts of 0.8.0.
+
+| Option | Verdict |
+|---|---|
+| Embed DuckDB above the stages | In an earlier trial it passed its memory limit fourfold, and took 1.6 s to heed an interrupt |
+| A new kind of stage for rows, and one for each kind of join | Old hosts could run none of them, and each would need its own merge, caps and top |
+| **Today's stage as the only leaf that reads a table, and operators over small relations above it** | Built |
+
+The last commit with the single reducer is the parent of "Plan SQL as a relational tree".
+
+## Choices
+
+- **Rows are groups.** `SELECT a, b` is `GROUP BY a, b` with a count, which the coordinator repeats. Its `ORDER BY` becomes a score and a prefix of the key, since rankings break ties by the key's bytes. So rows needed no new message, merge or cap.
+- **Every table of a join is grouped and counted,** and a joined row weighs the product of the counts. The planner then need not know which table is large, and has no statistics to be wrong about. An aggregate is split where that is exact:
+  through `CASE`, and through a product with the other side. A sum of floats travels unrounded, so it is still rounded once.
+- **One set of terms for the whole statement.** Flattening a nested select is then only a matter of names, and a wrapped statement has the very bytes of the plain one's plan. A subquery is a term whose arguments are the outer values that it names,
+  so the check of `GROUP BY` needs no case for it, and it is joined wherever it is first needed: before the groups, after them, or after the `LIMIT`.
+- **The planner may ask for rows, and is then run again.** A subquery becomes a real constant or list, which the old code folds and pushes into the scan. Parameters in terms, bound late, would have needed a second way to do each of those.
+  A pass takes about as long as planning did before. Without any rows, the same pass describes a statement.
+- **Hosts run the coordinator's own operators** where they must see whole partitions: windows within the partition key, joins by it, and joins with a side that was sent. The planner builds the usual nodes, and ships the chain.
+  A first version had a special plan for windows and another for joins, and could do neither `EXISTS` nor both at once.
+- **Those stages are never reused.** They are `key` functions without a grouped input, which the hosts already ran on whole partitions. So no label enters a stored sum, and no cache holds a partial for each row.
+- **Sending the small side is the fallback, and not the rule.** Groups by the join's key come from stored sums, and a sent join is a scan. So it is tried only after a cap has refused the groups.
+- **Rows without a key are published as a `410`.** Skipping publication would have lost the receipt, and the check that a new leader's catalog is current. The command and the Python client gave every query a random key, so they no longer do.
+
+## Figures
+
+FIGURES
+
+## What was wrong at first
+
+- **Splitting a condition at every `AND`** broke `GROUP BY a AND b HAVING a AND b`, as the groups have the whole and not its parts. An assertion that each node has the columns it needs refused it, and an existing test found it.
+- **Joining by the partition key on the coordinator whenever one side's conditions leave few rows.** Few rows still made many groups, once the aggregates needed further columns. Large tables now always join on the hosts, and few rows become a list of keys for that scan.
+- **Pruning the columns of a select with a `LIMIT`.** Ties go by the columns that travel, so two uses of one name from `WITH` could have seen different rows. Found by reading, and not by a test.
+- **A local top in a `key` function drops its losers after each batch,** which is wrong for a count whose key may come again. Only tops of rows use that, where a loser stays one.
+- DuckDB drops digits when a sum of decimals meets a finer decimal, so the random comparison casts that sum first.
+
+## Left open
+
+- A query's stages run one after another, each on its own snapshot. Independent ones could run together.
+- Groups of groups by the partition key, as in a histogram of payments per card, still send a group for each key. Hosts could finish those too.
+- Relations have 128 bits a cell, and rows are copied into them one by one. A window on the hosts takes ten times as long as a sum of the same rows.
+- A join by the partition key keeps one partition of a table in memory. A merge of both in order of the key would have no such bound.
