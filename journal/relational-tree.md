@@ -28,7 +28,31 @@ The last commit with the single reducer is the parent of "Plan SQL as a relation
 
 ## Figures
 
-FIGURES
+Ten million payments and three small tables on four nodes of one core, beside DuckDB with four threads on the same cores. The machine had other work at a load of 40 to 75, so a figure varies twofold between runs.
+*Cold* is a statement's first time after a restart, and *moved* the median of three more whose window starts a second later. DuckDB's is its best of four. Every answer was compared.
+
+Of the 25 questions, 20 were then right and none wrong. Four of the rest needed functions of times or percentiles, and one needs a shuffle. The medians of two runs were 101 and 126 ms cold, 8 and 9 moved, and 52 and 70 for DuckDB.
+A model then wrote 27 harder ones, of which 23 were answered before the last two rows below were built, and 26 after.
+
+| Runs as | Question | Cold, ms | Moved | DuckDB |
+|---|---|---|---|---|
+| A window over groups | growth by month | 10 | 4 | 1,009 |
+| A join after the sums | exposure by the tier of 50,000 merchants | 73 | 34 | 18 |
+| The same, on two keys | a month's total at each day's rate | 64 | 71 | 219 |
+| A lookup on the coordinator | a day's payments that a file lacks | 604 | 78 | 16 |
+| The latest rows, by an index | a merchant's last 50 chargebacks | 1,259 | 8 | 24 |
+| A top of rows by a number | the 20 largest of all payments | 66 | 65 | 106 |
+| A top of rows by a string | the first 20 ids | 870 | 748 | 99 |
+| Distinct partition keys | cards by month | 548 | 523 | 1,609 |
+| A window on the hosts | each card's previous country, over all rows | 1,117 | 1,216 | 2,577 |
+| A join within partitions | payments within an hour of a decline | 76 | 22 | 16 |
+| `NOT EXISTS` within partitions | a month's payments of new cards | 951 | 721 | 850 |
+| A side sent, after a cap | payments by day and tier for 90 days | 1,060 | 871 | 439 |
+
+What worked before costs about the same. On one node with 50,000 rows, in three alternating runs against 0.8.0, planning a summary took 170-216 µs for 144-195, and the work above its stage 20-24 µs for 10-17.
+The first ten of 50,000 groups take 1.5-2.0 ms where they took 15-17, since they are picked with a heap before their outputs are computed.
+
+Beside real hosts of 0.8.0, with only the gateway or one more node upgraded, 1,720 random statements gave DuckDB's answers or an overflow.
 
 ## What was wrong at first
 
@@ -42,5 +66,6 @@ FIGURES
 
 - A query's stages run one after another, each on its own snapshot. Independent ones could run together.
 - Groups of groups by the partition key, as in a histogram of payments per card, still send a group for each key. Hosts could finish those too.
-- Relations have 128 bits a cell, and rows are copied into them one by one. A window on the hosts takes ten times as long as a sum of the same rows.
+- A top of rows by a string makes a key for every row, as only a number can be compared with the bar first.
+- Relations have 128 bits a cell, and rows are copied into them one by one. A window on the hosts takes about 450 ns a row.
 - A join by the partition key keeps one partition of a table in memory. A merge of both in order of the key would have no such bound.
