@@ -147,6 +147,14 @@ TEST(Doors, FiltersKeysItemsAndAnswersKeepEveryNumberOrEndTheCall) {
   });
 }
 
+TEST(Doors, DecimalsAddAndSubtractExactly) {
+  using Wide = Decimal<2, Int128>;
+  EXPECT_EQ(Decimal<2>{1250} - Decimal<2>{1300}, -Decimal<2>{50});
+  EXPECT_TRUE(Wide{INT64_MAX} + Decimal<2>{1} == Wide{Int128{1} << 63});
+  EXPECT_THROW(Decimal<2>{INT64_MAX} + Decimal<2>{1}, Failed);
+  EXPECT_THROW(-Decimal<2>{INT64_MIN}, Failed);
+}
+
 TEST(Doors, UnsignedKeysAndExtremesKeepTheirOrder) {
   Tally<std::uint64_t, Min<std::uint64_t>> tally;
   for (const std::uint64_t hash : {UINT64_MAX, std::uint64_t{1}}) tally[hash] += hash, tally[7U] += hash;

@@ -507,10 +507,10 @@ bool Execution::settle_from_store(PublishOutcome stored) {
   return true;
 }
 
-void Execution::take_other_plan() {
-  doing_ = "planning a join again";
-  auto work = [this, round = plan_.round](const Allowance& allowed) {
-    Result<query::Step> step = round->take_other_plan(allowed);
+void Execution::take_other_plan(const Error& error) {
+  doing_ = "planning a query again";
+  auto work = [this, round = plan_.round, error](const Allowance& allowed) {
+    Result<query::Step> step = round->take_other_plan(error, allowed);
     return Handled{.next = step ? bind_step(*std::move(step), allowed) : std::unexpected(std::move(step).error())};
   };
   run_guest(Scheduler::Place::dear, std::move(work), [this](Handled handled) {
@@ -524,7 +524,7 @@ void Execution::take_other_plan() {
 // A refusal that tells the caller not to retry must not hide a result that the unfenced look-up missed, nor come
 // from a service that was replaced.
 void Execution::refuse(Error error) {
-  if (plan_.round && scatter_ && plan_.round->has_other_plan(error)) return take_other_plan();
+  if (plan_.round && scatter_ && plan_.round->has_other_plan(error)) return take_other_plan(error);
   if (plan_.round && scatter_) error = plan_.round->with_advice(std::move(error));
   if (error.retryable()) return finish(std::unexpected(std::move(error)));
   doing_ = "checking for an earlier result";

@@ -100,7 +100,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void on_published(const Bytes& outcome, StoredResult proposed);
   // Ends the call if the result store had something to say.
   bool settle_from_store(PublishOutcome stored);
-  void take_other_plan();
+  void take_other_plan(const Error& error);
   void refuse(Error error);
   // Ends the call if the store has anything under its key.
   void look_up(std::shared_ptr<const ResultStore> results, Error if_none);

@@ -30,7 +30,9 @@ void parse_arguments(CLI::App& app, int count, char** arguments) {
   bool options_ended = false;
   for (const std::string_view word : std::span(arguments, static_cast<std::size_t>(count)).subspan(1)) {
     options_ended = options_ended || word == "--";
-    if (options_ended || !word.starts_with("--") || word.find('=') != word.size() - 1) {
+    if (word.starts_with("--") && word.contains('\n') && std::ranges::count(words, "query") != 0) {
+      words.push_back(' ' + std::string(word));  // SQL that opens with a comment.
+    } else if (options_ended || !word.starts_with("--") || word.find('=') != word.size() - 1) {
       words.emplace_back(word);
     } else if (word == "--null=") {
       words.insert(words.end(), {"--null", ""});

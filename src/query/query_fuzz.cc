@@ -47,13 +47,19 @@ std::string expression(std::string_view& picks, int depth) {
       "(select max(i.f) from t i where i.a = @);(@ in (select @ from t i));((@,@) in (select i.b,i.g from t i where "
       "@));"
       "exists(select 1 from t i where i.b = t.b and @);(select i.b from t i where i.g < t.g order by @ limit 1);"
+      "(@ at time zone 'Europe/Dublin');(@)::timestamptz;date_trunc('hour',@,'Asia/Kathmandu');extract(epoch from @);"
+      "extract(day from @);extract(isoyear from @);date_diff('month',@,@);to_timestamp(@);make_date(@,@,@);(@)::text;"
+      "to_char(@,'FMDay IYYY US');strftime(@,@);to_char(e,@);(@)::interval;(@||@);concat_ws(@,@,@);upper(@);reverse(@);"
+      "substr(@,@,@);right(@,@);trim(@,@);lpad(@,@,@);repeat(@,@);replace(@,@,@);split_part(@,@,@);strpos(@,@);(@ ~ @);"
+      "regexp_replace(@,'.?','\\0\\0','g');(@ ilike @ escape '.');sqrt(@);(@^@);log(@,@);trunc(@,@);div(@,@);"
+      "width_bucket(@,@,@,@);stddev(@);var_pop(@);median(@);percentile_disc(@) within group (order by @ desc);"
       "rank() over (order by @);lag(@,1,@) over (partition by a order by @);count(distinct a);"
       "sum(@) over (partition by @ order by g range 1 preceding);min(@) over (rows between 1 following and 2 "
       "following)",
       ';'));
   const std::size_t pick = picks.empty() ? 0 : static_cast<unsigned char>(picks[0]);
   picks.remove_prefix(picks.empty() ? 0 : 1);
-  if (depth == 0 || pick < 128) return (*kLeaves)[pick % kLeaves->size()];
+  if (depth == 0 || pick < 112) return (*kLeaves)[pick % kLeaves->size()];
   std::string text;
   for (const char each : (*kForms)[pick % kForms->size()])
     text += each == '@' ? expression(picks, depth - 1) : std::string(1, each);
@@ -64,6 +70,10 @@ void fuzz(std::string_view bytes) {
   const std::string text(bytes);
   ask(text);
   ask("select count(*) from t where " + text);
+  ask(fmt::format("select to_char(e, '{}') from t", text));
+  ask(fmt::format("select strftime(e, '{}') from t", text));
+  ask(fmt::format("select e + interval '{}' from t", text));
+  ask(fmt::format("select regexp_replace(b, '{0}', '{0}', 'g') from t", text));
   const std::string first = expression(bytes, 6);
   const std::string second = expression(bytes, 6);
   ask(fmt::format("select {} x, {} y from t", first, second));

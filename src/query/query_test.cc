@@ -61,9 +61,10 @@ TEST(Query, HostsRankOnlyWhereTheirOrderIsTheStatements) {
 
 TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
   const auto answer_to = [](const std::string& sql) { return rows_of(start_sql(sql)); };
-  EXPECT_EQ(answer_to("select sum(a * 2) from t").error().reason, "overflow");
-  EXPECT_EQ(answer_to("select sum(a * 2) filter (where abs(g) < 9) as s from t"), R"({"rows":[{"s":996}]})");
-  EXPECT_EQ(answer_to("select count(*) as n from t where a * 2 > 0 and abs(g) < 9"), R"({"rows":[{"n":2}]})");
+  EXPECT_EQ(answer_to("select sum(a * a) from t").error().reason, "overflow");
+  EXPECT_EQ(answer_to("select sum(a * 2) as s from t"), R"({"rows":[{"s":992}]})");
+  EXPECT_EQ(answer_to("select sum(a * a) filter (where abs(g) < 9) as s from t"), R"({"rows":[{"s":125002}]})");
+  EXPECT_EQ(answer_to("select count(*) as n from t where a * a > 0 and abs(g) < 9"), R"({"rows":[{"n":4}]})");
 }
 
 TEST(Query, QuotientsAreExactOnlyOnceNoOldHostIsLeftAndThenHaveOtherSlices) {
@@ -121,6 +122,8 @@ TEST(Query, ADamagedPlanIsRefusedOrRunsSafely) {
         "select b, count(distinct a), max(s), min(l) from (select *, sum(c) over w s, lag(b) over w l, ntile(2) over w "
         "n "
         "from t where d or g > 0 window w as (partition by a order by g range 2 preceding)) x where n = 1 group by b",
+        "select to_char(e at time zone 'UTC', 'Mon DD'), max(lpad(b, g, 'x') || f), stddev(c), median(a) from t "
+        "where regexp_replace(b, '(a)', '\\1\\1') ~ 'a' or b::int8 > 1 group by 1",
         "select * from t where a % 3 = 1 or b like 'a%' order by c, b desc, e desc nulls first limit 2"})
     EXPECT_GT(refuse_or_run_damaged(first_round(sql)->plan().args), 100) << sql;
 }
@@ -175,6 +178,21 @@ TEST(Query, OldHostsGetOnlyFunctionsThatTheyKnow) {
     EXPECT_TRUE(answer(start_sql(sql, 2).value(), 1, kTestAllowance, is_plain).has_value()) << sql;
     EXPECT_FALSE(decode<RowPlan>(first_round(sql)->plan().args)->by_partition.is_left_out()) << sql;
   }
+}
+
+TEST(Query, WhatOldHostsCannotComputeWaitsForTheUpgrade) {
+  for (const char* value : {"max(upper(b))", "max(e at time zone 'Asia/Tokyo')", "max(e - e)", "stddev(c)", "stddev(g)",
+                            "max(e + interval '1 month')", "max(c::numeric)", "max(g::text)"}) {
+    const std::string sql = fmt::format("select {} from t", value);
+    EXPECT_THAT(start_sql(sql, 2).error().detail, testing::HasSubstr("until the upgrade has finished")) << sql;
+    EXPECT_TRUE(start_sql(sql).has_value()) << sql;
+  }
+  const auto is_old = [](const Round& round) {
+    EXPECT_EQ(std::ranges::count(decode<RowPlan>(round.plan().args)->terms, Op::call, &Term::op), 0);
+  };
+  const Step step =
+      start_sql("select median(g) from t where b <> lower('X') or e > now() - interval '1 year'", 2).value();
+  EXPECT_TRUE(answer(step, 1, kTestAllowance, is_old).has_value());
 }
 
 TEST(Query, AStatementIsDescribedWithoutRunning) {

@@ -30,8 +30,8 @@ Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_p
 class Planning final : public Surroundings {
  public:
   Planning(const Asked& asked, std::span<const Relation> known, std::span<const std::string> crowded,
-           std::uint64_t call_bytes)
-      : asked_(asked), known_(known), crowded_(crowded), call_bytes_(call_bytes) {}
+           std::uint64_t call_bytes, Remedies remedies = {})
+      : asked_(asked), known_(known), crowded_(crowded), call_bytes_(call_bytes), remedies_(remedies) {}
 
   Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.catalog->level); }
   const Tree& unknown() const { return unknown_; }
@@ -44,6 +44,8 @@ class Planning final : public Surroundings {
 
   bool sends_rows_to(const std::string& table) const override { return contains(crowded_, table); }
 
+  Remedies remedies() const override { return remedies_; }
+
   const Relation* rows_of(const Tree& tree) override {
     if (given_ < known_.size()) return &known_[given_++];
     if (!unknown_) unknown_ = tree;
@@ -55,6 +57,7 @@ class Planning final : public Surroundings {
   const std::span<const Relation> known_;
   const std::span<const std::string> crowded_;
   const std::uint64_t call_bytes_;
+  const Remedies remedies_;
   std::size_t given_ = 0;
   Tree unknown_;
 };
@@ -67,6 +70,22 @@ bool is_laid_out(const abi::TallyView& tally, const abi::TallyLayout& layout) {
 bool is_too_much(const Error& error) {
   return error.code == Code::budget &&
          contains(std::array<std::string_view, 3>{"keys", "partial_bytes", "memory"}, error.reason);
+}
+
+// With the attempts before them, the passes stay within the plans that a query may run.
+constexpr std::uint32_t kFewPasses = 5;
+constexpr std::uint32_t kMostPasses = 24;
+
+// The next that could mend what the stage has met.
+std::optional<Remedies> with_remedy(Remedies tried, const StagePlan& stage, const Error& error) {
+  if (stage.lists_rows) return std::nullopt;
+  if (error.reason == "overflow") return std::exchange(tried.splits, true) ? std::nullopt : std::optional(tried);
+  if (!is_too_much(error)) return std::nullopt;
+  if (stage.may_prune && !std::exchange(tried.prunes, true)) return tried;
+  const auto counts_values = [](const StagePlan::Aggregate& each) { return each.tally != 0 && each.fold <= Fold::sum; };
+  if (tried.passes == kMostPasses || std::ranges::none_of(stage.aggregates, counts_values)) return std::nullopt;
+  tried.passes = tried.passes == 1 ? kFewPasses : kMostPasses;
+  return tried;
 }
 
 // About what a pass over a long statement takes. So the cap on CPU also bounds their number.
@@ -82,6 +101,7 @@ struct Round::Progress {
   std::uint64_t size_bytes = 0;  // Of both.
   std::shared_ptr<MemoryAccount::Lease> lease;
   std::vector<std::string> crowded;  // Tables whose groups for a join have met a cap.
+  Remedies remedies;
 
   // Being run: the statement's own, or else one that its planner has asked for.
   Tree tree;
@@ -113,15 +133,24 @@ Result<Step> Round::resume(std::string_view partial, const Allowance& allowance)
   return advance(std::move(progress), work);
 }
 
-bool Round::has_other_plan(const Error& error) const {
+bool Round::is_crowded(const Error& error) const {
   const auto& stage = std::get<StagePlan>(stage_->plan);
-  return is_too_much(error) && stage.is_joined && progress_->asked->catalog->level >= kPartitionLevel &&
-         !contains(progress_->crowded, stage.rows.table);
+  return is_too_much(error) && stage.is_joined && !contains(progress_->crowded, stage.rows.table);
 }
 
-Result<Step> Round::take_other_plan(const Allowance& allowance) const {
+bool Round::has_other_plan(const Error& error) const {
+  return progress_->asked->catalog->level >= kPartitionLevel &&
+         (is_crowded(error) || with_remedy(progress_->remedies, std::get<StagePlan>(stage_->plan), error));
+}
+
+Result<Step> Round::take_other_plan(const Error& error, const Allowance& allowance) const {
+  const auto& stage = std::get<StagePlan>(stage_->plan);
   Progress progress = *progress_;
-  progress.crowded.push_back(std::get<StagePlan>(stage_->plan).rows.table);
+  if (is_crowded(error)) {
+    progress.crowded.push_back(stage.rows.table);
+  } else {
+    progress.remedies = with_remedy(progress.remedies, stage, error).value_or(progress.remedies);
+  }
   progress.known.clear();
   progress.tree = nullptr;
   progress.whole.reset();
@@ -148,7 +177,7 @@ Result<Step> Round::advance(Progress progress, Work& work) {
   while (true) {
     work.hold_only(progress.size_bytes);
     if (!progress.tree) {
-      Planning planning(*progress.asked, progress.known, progress.crowded, work.budget().call_bytes);
+      Planning planning(*progress.asked, progress.known, progress.crowded, work.budget().call_bytes, progress.remedies);
       QueryPlan plan = TH_TRY(planning.run());
       progress.tree = planning.unknown() ? planning.unknown() : plan.tree;
       if (!planning.unknown()) progress.whole = std::move(plan);

@@ -35,8 +35,9 @@ class Round {
   Result<Step> resume(std::string_view partial, const Allowance& allowance) const;
 
   // If the groups that a join needs of a table are too many, the join's other side can be sent to the hosts instead.
+  // Other limits have their Remedies.
   bool has_other_plan(const Error& error) const;
-  Result<Step> take_other_plan(const Allowance& allowance) const;
+  Result<Step> take_other_plan(const Error& error, const Allowance& allowance) const;
   // Says what to do about a cap that the stage has met.
   Error with_advice(Error error) const;
 
@@ -47,6 +48,7 @@ class Round {
 
  private:
   static Result<Step> advance(Progress progress, Work& work);
+  bool is_crowded(const Error& error) const;
 
   std::shared_ptr<const Progress> progress_;
   Tree stage_;

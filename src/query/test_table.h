@@ -73,8 +73,9 @@ inline Result<Answer> answer(Step step, std::uint64_t chunks = 2, const Allowanc
     const abi::Stage& stage = round->program()->manifest().stages[0];
     TestRows rows(stage, chunks);
     Adder adder(stage, round->plan().ranks, allowance.budget);
-    TH_TRY(round->program()->run_shaped(0, round->plan().args, rows, adder, allowance));
-    step = TH_TRY(round->resume(adder.finish(), allowance));
+    const Result<> ran = round->program()->run_shaped(0, round->plan().args, rows, adder, allowance);
+    if (!ran && !round->has_other_plan(ran.error())) return std::unexpected(ran.error());
+    step = TH_TRY(ran ? round->resume(adder.finish(), allowance) : round->take_other_plan(ran.error(), allowance));
   }
   return std::get<Answer>(std::move(step));
 }

@@ -106,14 +106,14 @@ REFUSALS = {
     + " select * from a40": "too long",
     "select kind from ledger group by rollup (kind)": "ROLLUP",
     "select distinct on (kind) kind from ledger": "DISTINCT ON",
-    "select median(amount) from ledger": "the function median",
-    "select count(*) from ledger where note ilike 'a'": "ILIKE",
+    "select corr(amount, id) from ledger": "the function corr",
+    "select count(*) from ledger where note similar to 'a'": "SIMILAR TO",
     "select count(*) from ledger where note = E'a\\'b'": "a string with escapes",
     "select count(*) from ledger where id = $1": "has no value",
-    "select count(*) from ledger group by ts at time zone 'CET'": "AT TIME ZONE",
+    "select count(*) from ledger group by ts at time zone 'Mars'": "not the name of a time zone",
     "select count(*) from ledger group by date_trunc('fortnight', ts)": "the unit 'fortnight'",
     "select sum(amount // 2) from ledger": "the operator //",
-    "select sum(ratio::int) from ledger": "a cast of a float",
+    "select sum(note::numeric) from ledger": "without a scale",
     "delete from ledger": "other than SELECT (DELETE)",
     "select count(*) from ledger; drop table ledger": "nothing after its semicolon",
     "": "must start with SELECT",
@@ -144,7 +144,7 @@ def test_refusals_name_their_cause(twins: Twins) -> None:
     for body in (b"select 1", b"{}", b'{"sql": 1}', b'{"sql": "", "limit": 1}', b'{"sql": ""} 1', b'{"sql": "\xff"}'):
         assert twins.cluster.retrying("POST", "/v1/query", body).json()["reason"] == "bad_body"
     assert ask(twins.cluster, "select count(*) from nothing").json()["reason"] == "unknown_table"
-    assert ask(twins.cluster, "select sum(big + 1) from ledger").json()["reason"] == "overflow"
+    assert ask(twins.cluster, "select sum(big * big) from ledger").json()["reason"] == "overflow"
     assert "yesterday" not in "".join(map(twins.cluster.log, twins.cluster.ids))
 
 

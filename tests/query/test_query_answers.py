@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
+from sql_functions import Functions
 from sql_questions import Questions, Twins, ask
 from sql_relations import Relations, add_accounts, add_small_tables
 from test_old_keys import upgrade
@@ -27,6 +28,15 @@ def test_random_queries(cluster: Cluster, seed: int) -> None:
     assert outcomes["rows"] > 200
     assert outcomes["empty"] > 0
     assert 0 < outcomes["overflow"] < 40
+
+
+@SEEDS
+def test_random_functions_and_statistics(cluster: Cluster, seed: int) -> None:
+    twins = Twins(cluster, f"f{seed}", seed, rows=2000)
+    functions = Functions(random.Random(seed), twins.table)
+    outcomes = Counter(twins.compare(functions.query()) for _ in range(300))
+    assert outcomes["rows"] > 200
+    assert outcomes["overflow"] == 0
 
 
 @SEEDS

@@ -32,6 +32,24 @@ struct Decimal {
   auto operator<=>(const Decimal&) const = default;
 };
 
+// Sums and differences of decimals with one scale are exact, or end the call.
+template <int Scale, detail::Integer A, detail::Integer B>
+constexpr auto operator+(Decimal<Scale, A> a, Decimal<Scale, B> b) {
+  Decimal<Scale, std::common_type_t<A, B>> sum;
+  if (__builtin_add_overflow(a.units, b.units, &sum.units)) detail::fail_to_fit();
+  return sum;
+}
+template <int Scale, detail::Integer A, detail::Integer B>
+constexpr auto operator-(Decimal<Scale, A> a, Decimal<Scale, B> b) {
+  Decimal<Scale, std::common_type_t<A, B>> difference;
+  if (__builtin_sub_overflow(a.units, b.units, &difference.units)) detail::fail_to_fit();
+  return difference;
+}
+template <int Scale, detail::Integer Units>
+constexpr auto operator-(Decimal<Scale, Units> a) {
+  return Decimal<Scale, Units>{} - a;
+}
+
 // An integer argument within bounds. It is required unless it has an initial value.
 template <std::int64_t Lowest, std::int64_t Highest = INT64_MAX>
 class Int {

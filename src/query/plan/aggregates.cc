@@ -6,35 +6,142 @@
 namespace th::query {
 namespace {
 
+using Args = std::span<const TermId>;
+using Names = std::initializer_list<std::string_view>;
+
+constexpr std::array<std::string_view, 9> kPlain{"count",    "sum",   "avg",     "min",      "max",
+                                                 "bool_and", "every", "bool_or", "any_value"};
+constexpr std::array<std::string_view, 6> kSpreads{"variance", "var_samp",    "var_pop",
+                                                   "stddev",   "stddev_samp", "stddev_pop"};
+constexpr std::array<std::string_view, 5> kPercentiles{"median", "percentile_cont", "quantile_cont", "percentile_disc",
+                                                       "quantile_disc"};
+
 class AggregateBinder {
  public:
-  AggregateBinder(Terms& terms, AggregatedRows& rows) : terms_(terms), rows_(rows) {}
+  AggregateBinder(Terms& terms, const Syntax& call, AggregatedRows& rows) : terms_(terms), call_(call), rows_(rows) {}
 
-  Result<TermId> bind(const Syntax& call, std::span<const TermId> args, OfNone sum_of_none) {
-    const std::size_t given = args.size() - (call.filtered ? 1 : 0);
-    if (given != 1 && (given != 0 || call.name != "count")) return bad_sql("{} takes one argument", call.name);
-    const TermId one = TH_TRY(terms_.integer(1));
-    TermId term = given == 0 ? one : TH_TRY(storable(terms_, args[0]));
-    const bool adds = call.name == "sum" || call.name == "avg";
-    if (adds) term = TH_TRY(terms_.number(term, call.name));
-    if (adds && call.distinct && terms_.type(term).is_float()) return unsupported("a sum of distinct floats");
-    TermId counted = call.distinct || terms_[term].nullable ? term : one;
-    if (call.filtered) {
-      const TermId null = TH_TRY(terms_.null());
-      if (call.name != "count") term = TH_TRY(terms_.choose(args.back(), term, null));
-      counted = TH_TRY(terms_.choose(args.back(), counted, null));
-    }
-    const auto count = [&] { return aggregate({Fold::count, counted, call.distinct}); };
-    if (call.name == "count") return count();
-    if (!adds) return aggregate({call.name == "min" ? Fold::min : Fold::max, term});
-    const TermId sum = TH_TRY(sum_of(term, call.distinct));
-    const TermId value = call.name == "sum" ? sum : TH_TRY(terms_.arithmetic('/', sum, TH_TRY(count())));
-    if (sum_of_none == OfNone::zero || !may_lack_values(term)) return value;
-    const TermId has_values = TH_TRY(terms_.compare(">=", TH_TRY(count()), one));
-    return terms_.choose(has_values, value, TH_TRY(terms_.null()));
+  Result<TermId> bind(Args args, OfNone sum_of_none) {
+    if (call_.filtered) filter_ = args.back();
+    args = args.first(args.size() - (call_.filtered ? 1 : 0));
+    const std::size_t wanted = contains(kPercentiles, call_.name) && call_.name != "median" ? 2 : 1;
+    if (args.size() != wanted && (!args.empty() || call_.name != "count"))
+      return bad_sql("{} takes {}", call_.name, wanted == 1 ? "one argument" : "a value and a fraction");
+    if (call_.distinct && !contains(kPlain, call_.name)) return unsupported("DISTINCT in " + call_.name);
+    value_ = args.empty() ? TH_TRY(terms_.integer(1)) : TH_TRY(storable(terms_, args[0]));
+    if (is({"count"})) return count();
+    if (is({"bool_and", "every", "bool_or"})) value_ = TH_TRY(terms_.condition(value_, call_.name));
+    if (is({"min", "bool_and", "every", "any_value"})) return aggregate({Fold::min, TH_TRY(filtered(value_))});
+    if (is({"max", "bool_or"})) return aggregate({Fold::max, TH_TRY(filtered(value_))});
+    if (is({"percentile_disc", "quantile_disc"})) return discrete(args[1]);
+    return of_numbers(args, sum_of_none);
   }
 
  private:
+  bool is(Names names) const { return contains(names, call_.name); }
+
+  Result<TermId> filtered(TermId id) { return filter_ ? terms_.choose(*filter_, id, TH_TRY(terms_.null())) : id; }
+
+  Result<TermId> count() {
+    const TermId counted = call_.distinct || terms_[value_].nullable ? value_ : TH_TRY(terms_.integer(1));
+    return aggregate({Fold::count, TH_TRY(filtered(counted)), call_.distinct});
+  }
+
+  // Null in a group with fewer values.
+  Result<TermId> if_counted(Int128 least, TermId result) {
+    return terms_.choose(TH_TRY(terms_.within(TH_TRY(count()), least, kUnbounded)), result, TH_TRY(terms_.null()));
+  }
+
+  // Intervals count as their microseconds, and so do the times of a percentile.
+  Result<TermId> of_numbers(Args args, OfNone sum_of_none) {
+    const bool interpolates = contains(kPercentiles, call_.name);
+    const Type type = terms_.type(value_);
+    const bool is_time =
+        !contains(kSpreads, call_.name) && (type.kind == Kind::interval || (interpolates && type.is_time()));
+    value_ = TH_TRY(is_time ? terms_.retype(value_, Type()) : terms_.number(value_, call_.name));
+    const TermId result = TH_TRY(interpolates         ? continuous(args)
+                                 : is({"sum", "avg"}) ? total(is_time ? OfNone::null : sum_of_none)
+                                                      : spread());
+    if (!is_time) return result;
+    return terms_.retype(TH_TRY(terms_.to_exact(result, 0)), type.is_time() ? Type{Kind::time} : type);
+  }
+
+  Result<TermId> total(OfNone sum_of_none) {
+    if (call_.distinct && terms_.type(value_).is_float()) return unsupported("a sum of distinct floats");
+    const TermId term = TH_TRY(filtered(value_));
+    const TermId sum = TH_TRY(sum_of(term, call_.distinct));
+    const TermId value = is({"sum"}) ? sum : TH_TRY(terms_.arithmetic('/', sum, TH_TRY(count())));
+    return sum_of_none == OfNone::zero || !may_lack_values(term) ? value : if_counted(1, value);
+  }
+
+  // The variance is exact until it is rounded once, so a large mean costs it no digit.
+  Result<TermId> spread() {
+    TH_TRY(terms_.needs_upgrade(call_.name));
+    const int lost = call_.name.ends_with("_pop") ? 0 : 1;
+    const bool is_exact = terms_.type(value_).kind == Kind::exact;
+    const TermId variance = TH_TRY(is_exact ? exact_variance(lost) : float_variance(lost));
+    const bool takes_root = call_.name.starts_with("stddev");
+    return if_counted(1 + lost, takes_root ? TH_TRY(terms_.call(Function::sqrt, {variance}, call_.name)) : variance);
+  }
+
+  Result<TermId> exact_variance(int lost) {
+    const auto times = [this](TermId a, TermId b) -> Result<TermId> {
+      return terms_.arithmetic('*', TH_TRY(terms_.convert(a, {Kind::quotient}, call_.name)), b);
+    };
+    const TermId term = TH_TRY(filtered(value_));
+    const TermId units = TH_TRY(terms_.add({.op = Op::multiply, .args = {term, term}}));
+    const TermId unit = TH_TRY(terms_.integer(power_of_ten(terms_.type(term).scale)));
+    const TermId sum = TH_TRY(times(TH_TRY(aggregate({Fold::sum, term})), unit));
+    const TermId values = TH_TRY(count());
+    const TermId squares = TH_TRY(times(TH_TRY(aggregate({Fold::sum, units})), values));
+    const TermId excess = TH_TRY(terms_.arithmetic('-', squares, TH_TRY(times(sum, sum))));
+    const TermId pairs = TH_TRY(times(values, TH_TRY(terms_.arithmetic('-', values, TH_TRY(terms_.integer(lost))))));
+    const TermId divisor = TH_TRY(times(TH_TRY(times(pairs, unit)), unit));
+    return terms_.convert(TH_TRY(terms_.arithmetic('/', excess, divisor)), {Kind::real}, call_.name);
+  }
+
+  Result<TermId> float_variance(int lost) {
+    const TermId term = TH_TRY(filtered(TH_TRY(terms_.only_float(value_))));
+    const auto sum = [this](TermId id) { return aggregate({Fold::unrounded_sum, id}); };
+    const TermId rounded = TH_TRY(sum(TH_TRY(terms_.arithmetic('*', term, term))));
+    const TermId rests = TH_TRY(sum(TH_TRY(terms_.call(Function::square_rest, {term}, call_.name))));
+    const TermId squares = TH_TRY(terms_.call(Function::concat, {rounded, rests}, call_.name));
+    return terms_.call(Function::variance, {TH_TRY(sum(term)), squares, TH_TRY(count())}, call_.name, {.high = {lost}});
+  }
+
+  Result<Constant> fraction_at(TermId id) {
+    const Constant given = terms_.constant_at(TH_TRY(terms_.number(id, call_.name))).value_or(Constant());
+    if (given.type.kind == Kind::exact && given.type.scale <= Pick::kDigits && given.value >= 0 &&
+        given.value <= power_of_ten(given.type.scale))
+      return given;
+    return bad_sql("the fraction of {} must be a constant from 0 to 1, with up to {} digits", call_.name,
+                   Pick::kDigits);
+  }
+
+  Result<TermId> picked(Pick::Rule rule, const Constant& fraction) {
+    const Int128 units = fraction.value.value_or(0) * power_of_ten(Pick::kDigits - fraction.type.scale);
+    const TermId value = terms_.type(value_).is_float() ? TH_TRY(terms_.only_float(value_)) : value_;
+    return aggregate(
+        {.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, static_cast<std::int64_t>(units)}});
+  }
+
+  Result<TermId> discrete(TermId fraction) {
+    return picked(call_.descending ? Pick::Rule::reaching_from_the_top : Pick::Rule::reaching,
+                  TH_TRY(fraction_at(fraction)));
+  }
+
+  Result<TermId> continuous(Args args) {
+    Constant fraction = args.size() == 1 ? Constant{{Kind::exact, 1}, 5} : TH_TRY(fraction_at(args[1]));
+    if (call_.descending) fraction.value = power_of_ten(fraction.type.scale) - fraction.value.value_or(0);
+    const TermId below = TH_TRY(picked(Pick::Rule::below, fraction));
+    const TermId gap = TH_TRY(terms_.arithmetic('-', TH_TRY(picked(Pick::Rule::above, fraction)), below));
+    const TermId one = TH_TRY(terms_.integer(1));
+    const TermId steps = TH_TRY(terms_.arithmetic('-', TH_TRY(count()), one));
+    const TermId point = TH_TRY(terms_.arithmetic('*', TH_TRY(terms_.constant(fraction)), steps));
+    const TermId share = TH_TRY(terms_.arithmetic('%', point, one));
+    const TermId between = TH_TRY(terms_.arithmetic('+', below, TH_TRY(terms_.arithmetic('*', gap, share))));
+    return terms_.choose(TH_TRY(terms_.within(share, 0, 0)), below, between);
+  }
+
   // Quotients add up as floats, unless they are rounded. Then their units do, which floats hold exactly, and a division
   // by zero still shows in the sum.
   Result<TermId> sum_of(TermId term, bool distinct) {
@@ -61,19 +168,24 @@ class AggregateBinder {
 
   Result<TermId> aggregate(Aggregate wanted) {
     return rows_.add(wanted, {.op = Op::aggregate,
-                              .type = wanted.fold == Fold::count ? Type() : terms_.type(wanted.term),
+                              .type = wanted.fold == Fold::count           ? Type()
+                                      : wanted.fold == Fold::unrounded_sum ? Type{Kind::text}
+                                                                           : terms_.type(wanted.term),
                               .nullable = wanted.fold > Fold::sum && may_lack_values(wanted.term),
                               .high = {wanted.fold == Fold::count && !may_lack_values(wanted.term) ? 1 : 0}});
   }
 
   Terms& terms_;
+  const Syntax& call_;
   AggregatedRows& rows_;
+  TermId value_ = 0;
+  std::optional<TermId> filter_;
 };
 
 }  // namespace
 
 bool is_aggregate(std::string_view function) {
-  return contains(std::initializer_list<std::string_view>{"count", "sum", "avg", "min", "max"}, function);
+  return contains(kPlain, function) || contains(kSpreads, function) || contains(kPercentiles, function);
 }
 
 int bits_of(Fold fold, int of_term) {
@@ -85,11 +197,11 @@ int bits_of(Fold fold, int of_term) {
 
 Result<TermId> bind_aggregate(Terms& terms, const Syntax& call, std::span<const TermId> args, AggregatedRows& rows,
                               OfNone sum_of_none) {
-  return AggregateBinder(terms, rows).bind(call, args, sum_of_none);
+  return AggregateBinder(terms, call, rows).bind(args, sum_of_none);
 }
 
 Result<TermId> storable(const Terms& terms, TermId id) {
-  if (terms.type(id).kind == Kind::interval) return unsupported("an interval that is not added to a time");
+  if (terms.constant_at(id).value_or(Constant()).months != 0) return months_only_as_constants();
   return id;
 }
 

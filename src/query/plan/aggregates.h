@@ -11,6 +11,7 @@ struct Aggregate {
   Fold fold = Fold::count;
   TermId term = 0;
   bool distinct = false;
+  Pick pick;
 
   // Whether the aggregates of parts of a group give that of the whole. Any other is computed by fold() on the
   // coordinator, from each distinct value and the number of its rows.

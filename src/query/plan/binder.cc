@@ -123,7 +123,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       const TermId term = TH_TRY(storable(terms_, TH_TRY(grouped(TH_TRY(bind_item(at++, {}))))));
       std::string name = item.value == nullptr ? item.column.name
                          : item.alias.empty()  ? name_for(*item.value).value_or(fmt::format("column{}", at))
-                                               : item.alias;
+                                               : context_.text.as_written(item.alias);
       block_.outputs.push_back({std::move(name), term});
     }
     return {};
@@ -254,9 +254,25 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       return !loose && (!is_column || owner == owner_);
     });
     if (!loose) return id;
+    if (const TermId other = TH_TRY(by_floats_of_keys(id)); other != id) return grouped(other);
     const Column* const column = context_.input_of(*loose).origin;
     return bad_sql("{} must be in GROUP BY or in an aggregate",
                    column != nullptr ? "the column " + column->name : "a column of a subquery");
+  }
+
+  // A key has only the float of its quotient, so a key that is cast to that float stands for the quotient too.
+  Result<TermId> by_floats_of_keys(TermId id) {
+    std::map<TermId, TermId> replaced;
+    for (const TermId key : block_.keys) {
+      if (terms_[key].op != Op::to_real || terms_.type(key).kind != Kind::real) continue;
+      const TermId quotient = terms_[key].args[0];
+      if (terms_.type(quotient).kind != Kind::quotient) continue;
+      const TermId as_float = TH_TRY(terms_.as_quotient_if_float(key));
+      replaced[quotient] = as_float;
+    }
+    if (replaced.empty()) return id;
+    for (const TermId key : block_.keys) replaced[key] = key;
+    return context_.rewrite(id, replaced);
   }
 
   std::span<const TermId> keys() const override { return block_.keys; }

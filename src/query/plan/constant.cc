@@ -2,10 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
-
-#include <map>
+#include <re2/re2.h>
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/timestamps.h"
@@ -51,33 +48,53 @@ Result<Constant> read_time(std::string_view text, Kind kind) {
       quoted_text(text));
 }
 
-// Such as '1 day 12 hours'.
+// One of the unit.
+std::optional<Constant> unit_named(std::string_view name) {
+  struct Unit {
+    std::string_view names;
+    std::int64_t us = 0;
+    std::int64_t months = 0;
+  };
+  constexpr std::array kUnits{Unit{" microsecond microseconds us ", 1},
+                              Unit{" millisecond milliseconds ms ", 1000},
+                              Unit{" second seconds sec secs s ", kSecondUs},
+                              Unit{" minute minutes min mins m ", 60 * kSecondUs},
+                              Unit{" hour hours hr hrs h ", kHourUs},
+                              Unit{" day days d ", kDayUs},
+                              Unit{" week weeks w ", 7 * kDayUs},
+                              Unit{" month months mon mons ", 0, 1},
+                              Unit{" quarter quarters ", 0, 3},
+                              Unit{" year years yr yrs y ", 0, 12}};
+  for (const Unit& unit : kUnits) {
+    if (unit.names.contains(fmt::format(" {} ", name))) return Constant{.value = unit.us, .months = unit.months};
+  }
+  return std::nullopt;
+}
+
+// Such as '1 day 12 hours', '1.5h' or '2 days 12:00:00'.
 Result<Constant> read_interval(const std::string& text) {
   // Ten thousand years fit, and no sum of them overflows.
   constexpr std::int64_t kMostMonths = 120'000;
   constexpr std::int64_t kMostUs = 31 * kMostMonths * kDayUs;
-  struct Unit {
-    std::int64_t us = 0;
-    std::int64_t months = 0;
-  };
-  const std::map<std::string, Unit> units{
-      {"microsecond", {1}}, {"millisecond", {1000}}, {"second", {kSecondUs}}, {"minute", {60 * kSecondUs}},
-      {"hour", {kHourUs}},  {"day", {kDayUs}},       {"week", {7 * kDayUs}},  {"month", {0, 1}},
-      {"quarter", {0, 3}},  {"year", {0, 12}}};
-  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(text), ' ', absl::SkipEmpty());
+  static const re2::LazyRE2 kClock{R"((-?)(\d+):([0-5]\d):([0-5]\d(?:\.\d+)?))"};
+  static const re2::LazyRE2 kCount{R"( *\+?(-?\d{1,19}(?:\.\d{1,6})?) *([a-z]+) *)"};
+  std::string words = absl::AsciiStrToLower(text);
+  re2::RE2::Replace(&words, *kClock, R"(\1\2h \1\3m \1\4s)");
+  re2::StringPiece rest = words;
   Int128 us = 0;
   Int128 months = 0;
-  bool is_sound = !words.empty() && words.size() % 2 == 0;
-  for (std::size_t at = 0; is_sound && at < words.size(); at += 2) {
-    const auto unit = units.find(std::string(absl::StripSuffix(words[at + 1], "s")));
-    std::int64_t count = 0;
-    is_sound = unit != units.end() && absl::SimpleAtoi(words[at], &count);
-    if (!is_sound) break;
-    us += Int128{count} * unit->second.us;
-    months += Int128{count} * unit->second.months;
-    is_sound = std::max(us, -us) <= kMostUs && std::max(months, -months) <= kMostMonths;
+  bool is_sound = !rest.empty();
+  for (std::string number, name; is_sound && re2::RE2::Consume(&rest, *kCount, &number, &name);) {
+    const Constant count = read_exact(number).value_or(Constant());
+    const std::optional<Constant> unit = unit_named(name);
+    const Int128 one = power_of_ten(count.type.scale);
+    const Int128 length = count.value.value_or(0) * (unit ? unit->value.value_or(0) + unit->months : 0);
+    (unit && unit->months != 0 ? months : us) += length / one;
+    is_sound = unit && length % one == 0 && std::max(us, -us) <= kMostUs && std::max(months, -months) <= kMostMonths;
   }
-  if (!is_sound) return bad_sql("{} is not an interval of whole units, such as '1 day 12 hours'", quoted_text(text));
+  if (!is_sound || !rest.empty())
+    return bad_sql("{} is not an interval of whole months and microseconds, such as '1 day 12 hours'",
+                   quoted_text(text));
   return Constant{.type = {Kind::interval}, .value = us, .months = static_cast<std::int64_t>(months)};
 }
 

@@ -8,9 +8,13 @@ namespace {
 // Each use of an alias reads its expression again, with its lists. This many nodes and literals take about 20 ms.
 constexpr std::size_t kMostVisits = 400'000;
 
-int bits_from(const Term& term, std::span<const int> bits) {
+int bits_from(const Terms& terms, const Term& term, std::span<const int> bits) {
   const auto arg = [&](std::size_t place) { return bits[term.args[place]]; };
+  if (term.type.is_time() || term.type.kind == Kind::interval) return 64;
   switch (term.op) {
+    case Op::call:
+      if (!is_call(term, Function::whole_quotient)) return is_call(term, Function::from_text) ? 128 : 64;
+      return terms[term.args[1]].op == Op::constant ? std::clamp(arg(0) - arg(1) + 3, 2, arg(0) + 1) : arg(0) + 1;
     case Op::constant:
       return term.low.value() != term.low.low ? 128
                                               : 1 + std::bit_width<std::uint64_t>(term.low.low ^ term.low.low >> 63);
@@ -74,7 +78,8 @@ Owners Context::owners_of(TermId id) {
 int Context::bits_of(TermId id) {
   for (auto next = static_cast<TermId>(bits_by_term_.size()); next <= id; ++next) {
     const bool is_input = terms[next].op == Op::input || terms[next].op == Op::aggregate;
-    bits_by_term_.push_back(std::min(is_input ? input_of(next).bits : bits_from(terms[next], bits_by_term_), 128));
+    bits_by_term_.push_back(
+        std::min(is_input ? input_of(next).bits : bits_from(terms, terms[next], bits_by_term_), 128));
   }
   return bits_by_term_[id];
 }

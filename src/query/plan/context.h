@@ -3,6 +3,7 @@
 #include <bitset>
 #include <set>
 
+#include "query/plan/clocks.h"
 #include "query/plan/terms.h"
 #include "query/run/tree.h"
 #include "query/sql/syntax.h"
@@ -75,6 +76,13 @@ struct Table {
   const MemoryTable* memory = nullptr;
 };
 
+// Dearer ways to plan, each of which is taken once a stage has met a limit without it.
+struct Remedies {
+  bool splits = false;       // Numbers that may pass 64 bits leave the hosts in two halves.
+  bool prunes = false;       // Hosts send only the extremes of strings, and rank no group whose sum is null.
+  std::uint32_t passes = 1;  // In which distinct values are counted.
+};
+
 // What a plan depends on beside the statement.
 class Surroundings {
  public:
@@ -84,6 +92,7 @@ class Surroundings {
   virtual std::uint64_t call_bytes() const = 0;
   // Whether the groups that a join needs of this table have proved too many.
   virtual bool sends_rows_to(const std::string& table) const = 0;
+  virtual Remedies remedies() const = 0;
   // The tree's rows, for a plan that goes by them. Null if they are not known yet. The plan is then made as if there
   // were none, which describes the statement, and must be made again before it is run.
   virtual const Relation* rows_of(const Tree& tree) = 0;
@@ -122,6 +131,10 @@ class Context {
   bool rests_within(TermId id, Owners owners) { return (owners_of(id) & ~owners).none(); }
   // A bound for the values of an integer, with its sign.
   int bits_of(TermId id);
+  // See Remedies::splits.
+  bool is_split(TermId id) {
+    return surroundings.remedies().splits && terms.type(id).kind == Kind::exact && bits_of(id) > 64;
+  }
 
   // Calls `enter(id)` once for each term that the roots rest on, from the top, but not below one that gives false.
   template <class Enter>
@@ -147,6 +160,7 @@ class Context {
   const std::int64_t now_us;
   const Level level;
   Terms terms;
+  Clocks clocks{*this};
   std::map<TermId, Lookup> lookups;
   std::map<TermId, WindowTerm> windows;
   int depth = 0;

@@ -137,7 +137,41 @@ Result<TermId> ExpressionBinder::bind_function(const Syntax& call, Place place) 
     if (otherwise.type == Type() && otherwise.value == 0) return bind_aggregate_call(call.args[0], place, OfNone::zero);
   }
   if (call.distinct || call.filtered) return unsupported("the aggregate " + call.name);
-  return call_function(terms_, call.name, TH_TRY(bind_all(call.args, place)), context_.now_us);
+  const bool takes_texts = call.name == "concat" || call.name == "concat_ws";
+  const std::vector<TermId> args = TH_TRY(takes_texts ? bind_as_texts(call.args, place) : bind_all(call.args, place));
+  if (call.name != "timezone" || args.size() != 2) return call_function(terms_, call.name, args, context_.now_us);
+  const bool is_instant = TH_TRY(clock_of(call.args[1], place, "AT TIME ZONE")) == Clock::instant;
+  return call_function(terms_, is_instant ? "to_local_time" : "from_local_time", args, context_.now_us);
+}
+
+Result<Clock> ExpressionBinder::clock_of(const Syntax& time, Place place, std::string_view what) {
+  const Clock clock = TH_TRY(context_.clocks.of(time, [&](const Syntax& part) { return bind(part, place); }));
+  if (clock != Clock::unknown) return clock;
+  return bad_sql("for {}, cast the time to timestamptz if it is an instant, or to timestamp if it is local", what);
+}
+
+Result<std::vector<TermId>> ExpressionBinder::bind_as_texts(std::span<const Syntax> values, Place place) {
+  std::vector<TermId> texts;
+  for (const Syntax& value : values) {
+    const TermId id = TH_TRY(bind(value, place));
+    const bool is_instant =
+        terms_.type(id).kind == Kind::time && TH_TRY(clock_of(value, place, "its text")) == Clock::instant;
+    texts.push_back(TH_TRY(to_text(terms_, id, is_instant)));
+  }
+  return texts;
+}
+
+Result<TermId> ExpressionBinder::bind_cast(const Syntax& value, Place place) {
+  if (value.name == "text" || value.name == "varchar") {
+    std::vector<TermId> args = TH_TRY(bind_as_texts(std::span(value.args).first(1), place));
+    if (value.args.size() == 1) return args[0];
+    return terms_.call(Function::left, {args[0], TH_TRY(bind(value.args[1], place))}, "a cast to varchar");
+  }
+  const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  if (!value.owner.empty()) return interval_of(args[0], value.owner);
+  const TermId id = TH_TRY(cast(terms_, value.name, args));
+  context_.clocks.note_cast(id, value.name);
+  return id;
 }
 
 Result<Constant> ExpressionBinder::literal_at(const Syntax& value) {
@@ -153,10 +187,10 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
   if (value.kind == Form::word) return bind_word(value.name);
   if (value.kind == Form::all || value.kind == Form::any)
     return bind_chain(value.kind == Form::all ? Op::all : Op::any, value.args, place);
-  const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  if (value.kind == Form::cast) return bind_cast(value, place);
+  const bool takes_texts = value.kind == Form::sign && value.name == "||";
+  const std::vector<TermId> args = TH_TRY(takes_texts ? bind_as_texts(value.args, place) : bind_all(value.args, place));
   switch (value.kind) {
-    case Form::cast:
-      return value.owner.empty() ? cast(terms_, value.name, args) : interval_of(args[0], value.owner);
     case Form::sign:
       return bind_sign(value.name, args);
     case Form::negation:
@@ -167,7 +201,7 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
       return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", read[0], read[2])));
     }
     case Form::like:
-      return like(terms_, args[0], args[1]);
+      return like(terms_, args, /*ignores_case=*/value.name.ends_with('*'));
     case Form::is_null:
       return terms_.is_null(args[0]);
     case Form::is_true:
@@ -194,6 +228,8 @@ Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::span<co
     return terms_.arithmetic(sign[0], args[0], args[1]);
   if (args.size() == 2 && contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign))
     return terms_.compare(sign, args[0], args[1]);
+  if (args.size() == 2 && contains(Names{"||", "^", "~", "~*", "!~", "!~*"}, sign))
+    return call_function(terms_, sign, args, context_.now_us);
   return unsupported("the operator " + sign);
 }
 

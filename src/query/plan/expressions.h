@@ -52,6 +52,9 @@ class ExpressionBinder {
   Result<TermId> bind_function(const Syntax& call, Place place);
   Result<Constant> literal_at(const Syntax& value);
   Result<TermId> bind_other(const Syntax& value, Place place);
+  Result<std::vector<TermId>> bind_as_texts(std::span<const Syntax> values, Place place);
+  Result<Clock> clock_of(const Syntax& time, Place place, std::string_view what);
+  Result<TermId> bind_cast(const Syntax& value, Place place);
   Result<TermId> bind_word(const std::string& word);
   Result<TermId> bind_sign(const std::string& sign, std::span<const TermId> args);
   Result<TermId> interval_of(TermId count, const std::string& unit);

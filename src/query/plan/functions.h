@@ -4,13 +4,17 @@
 
 namespace th::query {
 
-// A function that is no aggregate. `now_us` is the time of the call.
+// A function that is no aggregate, or an operator that stands for one. `now_us` is the time of the call.
 Result<TermId> call_function(Terms& terms, const std::string& name, std::span<const TermId> args, std::int64_t now_us);
 
 // The first of `args` as the type of this name, whose own arguments follow.
 Result<TermId> cast(Terms& terms, const std::string& type, std::span<const TermId> args);
 
-Result<TermId> like(Terms& terms, TermId text, TermId pattern);
+// `args` are the text, the pattern, and perhaps its escape.
+Result<TermId> like(Terms& terms, std::span<const TermId> args, bool ignores_case);
+
+// As a cast does. An instant ends with its offset.
+Result<TermId> to_text(Terms& terms, TermId id, bool is_instant = false);
 
 // The value of a constant that must be a whole number from 0 to `most`.
 Result<std::int64_t> whole_number(const Terms& terms, TermId id, std::int64_t most, std::string_view what);

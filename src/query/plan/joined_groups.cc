@@ -2,6 +2,7 @@
 
 #include "query/plan/flow.h"
 #include "query/plan/joins.h"
+#include "query/plan/narrowing.h"
 
 namespace th::query {
 namespace {
@@ -101,9 +102,11 @@ struct Folded {
 };
 
 Result<Folded> plan_aggregate(Context& context, Joins& joins, const Aggregate& aggregate) {
+  const Aggregate on_hosts = aggregate.fold == Fold::unrounded_sum ? Aggregate{Fold::sum, aggregate.term} : aggregate;
+  const bool adds_up = on_hosts.adds_up() && (on_hosts.fold <= Fold::sum || !context.is_split(aggregate.term));
   for (Side& side : joins.sides()) {
-    Split split(context, joins, side, aggregate.fold);
-    if (!aggregate.adds_up() || side.is_by_key || !split.helps(aggregate.term)) continue;
+    Split split(context, joins, side, on_hosts.fold);
+    if (!adds_up || side.is_by_key || !split.helps(aggregate.term)) continue;
     const TermId part = TH_TRY(split.part_of(aggregate.term));
     return Folded{aggregate.fold == Fold::count ? Fold::sum : aggregate.fold, part, /*distinct=*/false,
                   TH_TRY(joins.weight_without(&side))};
@@ -112,13 +115,10 @@ Result<Folded> plan_aggregate(Context& context, Joins& joins, const Aggregate& a
   return Folded{aggregate.fold, aggregate.term, aggregate.distinct, TH_TRY(joins.weight_without(nullptr))};
 }
 
-}  // namespace
-
-Result<Flow> plan_joined_groups(Context& context, Block& block) {
+Result<Grouping> plan_grouping(Context& context, Block& block) {
   Joins joins = TH_TRY(Joins::make(context, block));
   for (const TermId key : block.keys) joins.need(key);
   std::vector<TermId> columns = block.keys;
-  std::vector<TermId> results = block.keys;
   GroupPlan plan{places_from(0, block.keys.size())};
   const auto column_of = [&](TermId id) {
     columns.push_back(id);
@@ -127,12 +127,18 @@ Result<Flow> plan_joined_groups(Context& context, Block& block) {
   for (const auto& [aggregate, result] : block.aggregates) {
     const Folded folded = TH_TRY(plan_aggregate(context, joins, aggregate));
     plan.aggregates.push_back(
-        {folded.fold, column_of(folded.value), folded.distinct, folded.weight.transform(column_of)});
-    results.push_back(result);
+        {folded.fold, column_of(folded.value), folded.distinct, folded.weight.transform(column_of), aggregate.pick});
   }
-  Flow flow = TH_TRY(project(context, TH_TRY(joins.join_all()), columns));
+  return Grouping{TH_TRY(project(context, TH_TRY(joins.join_all()), columns)), std::move(plan)};
+}
+
+}  // namespace
+
+Result<Flow> plan_joined_groups(Context& context, Block& block) {
+  auto [flow, plan] = TH_TRY(narrow_percentiles(context, block, [&] { return plan_grouping(context, block); }));
   push(flow, std::move(plan));
-  flow.columns = std::move(results);
+  flow.columns = block.keys;
+  for (const Block::Aggregated& aggregate : block.aggregates) flow.columns.push_back(aggregate.result);
   return flow;
 }
 

@@ -15,7 +15,7 @@ using Side = Joins::Side;
 bool keeps_null(Op op) {
   using enum Op;
   return contains(std::array{input, constant, to_real, round, within, listed, like, negation, bucket, month_bucket,
-                             part_of_time, add, subtract, multiply, remainder, less, equal},
+                             part_of_time, add, subtract, multiply, remainder, less, equal, call},
                   op);
 }
 
@@ -101,8 +101,7 @@ void Joins::need(TermId id) {
   context_.walk({&id, 1}, [&](TermId part) {
     Side* const side = sole_side_of(part);
     const Kind kind = terms_.type(part).kind;
-    const bool travels =
-        block_.is_grouped && kind != Kind::interval && (kind != Kind::quotient || contains(block_.keys, part));
+    const bool travels = block_.is_grouped && (kind != Kind::quotient || contains(block_.keys, part));
     if (side == nullptr || !(terms_[part].op == Op::input || (travels && is_pushable(part, *side)))) return true;
     if (!contains(side->scan.keys, part)) side->scan.keys.push_back(part);
     return false;

@@ -37,8 +37,10 @@ std::optional<Scan> as_one_scan(Context& context, const Block& block) {
   if (block.sources.size() != 1 || !source.is_stored()) return std::nullopt;
   Scan scan{.source = &source, .where = block.where, .keys = block.keys, .having = block.having};
   for (const auto& [aggregate, result] : block.aggregates) {
-    if (aggregate.fold > Fold::max) return std::nullopt;
-    scan.aggregates.push_back({aggregate, result});
+    const bool compares = aggregate.distinct || aggregate.fold > Fold::sum;
+    if (aggregate.fold == Fold::percentile || (compares && context.is_split(aggregate.term))) return std::nullopt;
+    const bool unrounded = aggregate.fold == Fold::unrounded_sum;
+    scan.aggregates.push_back({unrounded ? Aggregate{Fold::sum, aggregate.term} : aggregate, result, unrounded});
   }
   const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
   if (!std::ranges::all_of(scan.row_terms(), is_own)) return std::nullopt;
@@ -108,11 +110,12 @@ Heading heading_of(Context& context, const Block::Output& output) {
   using enum Heading::Sort;
   const Type type = context.terms.type(output.term);
   if (type.kind != Kind::exact) {
-    return {output.name, type.is_float()              ? float64
-                         : type.kind == Kind::boolean ? boolean
-                         : type.kind == Kind::time    ? timestamp
-                         : type.kind == Kind::date    ? date
-                                                      : string};
+    return {output.name, type.is_float()               ? float64
+                         : type.kind == Kind::boolean  ? boolean
+                         : type.kind == Kind::time     ? timestamp
+                         : type.kind == Kind::date     ? date
+                         : type.kind == Kind::interval ? interval
+                                                       : string};
   }
   const Column* const origin = context.input_of(output.term).origin;
   if (origin != nullptr && origin->type == ColumnType::int32) return {output.name, int32};

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/plan/narrowing.h"
 #include "query/plan/preparation.h"
 #include "query/plan/ranking.h"
 #include "query/plan/top_rows.h"
@@ -21,6 +22,7 @@ class ScanPlanner {
     rows_.table = source_.table.name;
     stage_.lists_rows = scan_.lists_rows;
     stage_.is_joined = scan_.is_joined;
+    stage_.may_prune = scan_.may_prune;
   }
 
   Result<Flow> run() && {
@@ -28,7 +30,7 @@ class ScanPlanner {
     key_ = TH_TRY(column_of(context_, source_, schema.partition_by));
     std::optional<TermId> where =
         TH_TRY(push_filters(context_, source_.is_prepared() ? source_.before : scan_.where, schema, stage_.plan));
-    for (Scan::Aggregated& aggregate : scan_.aggregates) aggregate.once = counts_keys(aggregate);
+    for (Scan::Aggregated& aggregate : scan_.aggregates) aggregate.once = counts_keys(context_, aggregate, key_);
     std::optional<abi::Ordering> ordering =
         scan_.lists_rows ? TH_TRY(find_top_rows(context_, scan_, by_partition_)) : find_ordering(terms_, scan_);
     if (source_.is_prepared()) {
@@ -37,8 +39,10 @@ class ScanPlanner {
     }
     if (where) rows_.where = of_rows(*where);
     TH_TRY(add_tallies(ordering ? std::optional(ordering->first) : std::nullopt));
-    // Partials that have a key for each row are not worth keeping.
-    by_partition_.is_set = by_partition_ != RowPlan::ByPartition() || (scan_.lists_rows && !ordering);
+    find_extremes();
+    // Partials that have a key for each row, or the buckets of one round, are not worth keeping.
+    by_partition_.is_set = by_partition_ != RowPlan::ByPartition() || (scan_.lists_rows && !ordering) ||
+                           std::ranges::any_of(rows_.terms, is_narrowed);
     if (ordering) rank(*std::move(ordering));
     if (!source_.is_prepared()) number_columns();
     return finish();
@@ -47,12 +51,15 @@ class ScanPlanner {
  private:
   TermId of_rows(TermId id) { return terms_.copy(id, rows_.terms, copied_); }
 
-  // No value of the partition key is in two partitions, so their distinct counts add up.
-  bool counts_keys(const Aggregate& aggregate) const {
-    const Term& term = terms_[aggregate.term];
-    const bool is_filtered = term.op == Op::choose && terms_[term.args[2]].op == Op::null;
-    return context_.level >= kPartitionLevel && aggregate.fold == Fold::count && aggregate.distinct &&
-           (is_filtered ? term.args[1] : aggregate.term) == key_;
+  void find_extremes() {
+    for (std::uint32_t tally = 1; tally < rows_.tallies.size(); ++tally) {
+      const auto needs_all = [&](const StagePlan::Aggregate& each) {
+        return each.tally == tally && each.fold <= Fold::sum;
+      };
+      if (std::ranges::any_of(stage_.aggregates, needs_all)) continue;
+      stage_.may_prune = true;
+      if (context_.surroundings.remedies().prunes) by_partition_.extremes.push_back(tally);
+    }
   }
 
   // The aggregate that ranks is the first measure.
@@ -149,7 +156,14 @@ class ScanPlanner {
 
 }  // namespace
 
-Result<Flow> plan_scan(Context& context, Scan scan) {
+bool counts_keys(const Context& context, const Aggregate& aggregate, TermId partition_key) {
+  const Term& term = context.terms[aggregate.term];
+  const bool is_filtered = term.op == Op::choose && context.terms[term.args[2]].op == Op::null;
+  return context.level >= kPartitionLevel && aggregate.fold == Fold::count && aggregate.distinct &&
+         (is_filtered ? term.args[1] : aggregate.term) == partition_key;
+}
+
+Result<Flow> plan_stage(Context& context, Scan scan) {
   const Source& source = *scan.source;
   if (!source.has_windows || source.has_lookups || !source.joined.empty() ||
       !windows_in(context, source, scan.row_terms()).empty())

@@ -24,6 +24,7 @@ struct Scan {
   // Its groups stand for rows: its keys are columns, and `sorts` rests on them.
   bool lists_rows = false;
   bool is_joined = false;  // On the coordinator.
+  bool may_prune = false;  // See StagePlan.
 
   // Hosts may leave out the groups that fail these, or that are not among the first `limit`.
   std::vector<TermId> having;
@@ -40,8 +41,13 @@ struct Scan {
   }
 };
 
-// A stage whose columns have the keys and the aggregates' results.
+// Its columns have the keys and the aggregates' results.
 Result<Flow> plan_scan(Context& context, Scan scan);
+// The same as one stage, whatever Remedies there are.
+Result<Flow> plan_stage(Context& context, Scan scan);
+
+// No value of the partition key is in two partitions, so their distinct counts add up.
+bool counts_keys(const Context& context, const Aggregate& aggregate, TermId partition_key);
 
 // Those that the terms rest on, and that the source's hosts compute.
 std::vector<TermId> windows_in(const Context& context, const Source& source, std::span<const TermId> used);

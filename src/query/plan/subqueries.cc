@@ -86,7 +86,7 @@ class Subquery {
       const Term& term = terms_[id];
       const bool is_whole = term.op == Op::input || term.op == Op::aggregate || contains(block_.keys, id);
       if (!context_.rests_within(id, owners) ||
-          (!is_whole && (term.type.kind == Kind::quotient || term.type.kind == Kind::interval)))
+          (!is_whole && (term.type.kind == Kind::quotient || term.op == Op::constant)))
         return true;
       if (context_.owners_of(id).any()) parts.push_back(id);
       return false;

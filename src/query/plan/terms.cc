@@ -1,5 +1,6 @@
 #include "query/plan/terms.h"
 
+#include "query/plan/time_arithmetic.h"
 #include "query/run/calendar.h"
 #include "query/run/evaluator.h"
 #include "query/sql/refusal.h"
@@ -12,14 +13,10 @@ using abi::Wide;
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
 constexpr Type kQuotient{Kind::quotient};
-// Before it, a quotient is only its float, as hosts of the release before compute it.
+// Before it, hosts know no Op::call, and a quotient is only its float.
 constexpr Level kLevelOfQuotients = 3;
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
-
-std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
-  return bad_sql("{} cannot take {} and {}", what, name_of(a), name_of(b));
-}
 
 Term term_of(Constant constant) {
   if (!constant.value) return {Op::null, constant.type, /*nullable=*/true};
@@ -51,6 +48,14 @@ std::pair<Int128, Int128> place_of(const Constant& constant, Type type) {
 
 }  // namespace
 
+std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
+  return bad_sql("{} cannot take {} and {}", what, name_of(a), name_of(b));
+}
+
+std::unexpected<Error> months_only_as_constants() {
+  return unsupported("an interval of months or years that is not a constant added to a time");
+}
+
 std::optional<Constant> Terms::constant_at(TermId id) const {
   const Term& term = terms_[id];
   if (term.op == Op::null) return Constant{term.type};
@@ -60,12 +65,14 @@ std::optional<Constant> Terms::constant_at(TermId id) const {
 
 Result<TermId> Terms::add(Term term) {
   const auto is_nullable = [this](TermId arg) { return terms_[arg].nullable; };
-  if (std::ranges::any_of(term.args, [this](TermId arg) { return type(arg).kind == Kind::interval; }))
-    return unsupported("an interval that is not added to a time");
+  const auto has_months = [this](TermId arg) { return terms_[arg].op == Op::constant && terms_[arg].high.low != 0; };
+  if (std::ranges::any_of(term.args, has_months)) return months_only_as_constants();
   const bool survives_first = term.op == Op::is_null || term.op == Op::coalesce || term.op == Op::choose;
   term.nullable |= std::ranges::any_of(std::span(term.args).subspan(survives_first ? 1 : 0), is_nullable);
   if (!term.args.empty() && term.type != kQuotient && facts_of(term, terms_, facts_).is_fixed)
     term = TH_TRY(fold(std::move(term)));
+  if (term.type.kind == Kind::interval && !term.args.empty()) TH_TRY(needs_upgrade("an interval that is not constant"));
+  if (term.type == kQuotient) TH_TRY(needs_upgrade("this exact arithmetic"));
   if (const auto found = std::ranges::find(terms_, term); found != terms_.end())
     return static_cast<TermId>(found - terms_.begin());
   if (terms_.size() == kMostTerms) return bad_sql("it is too long: it may have {} different terms", kMostTerms);
@@ -102,6 +109,35 @@ TermId Terms::copy(TermId id, std::vector<Term>& list, std::map<TermId, TermId>&
 Result<TermId> Terms::constant(Constant constant) {
   if (constant.text.size() > abi::kMaxStringBytes) return bad_sql("a string may have {} bytes", abi::kMaxStringBytes);
   return add(term_of(std::move(constant)));
+}
+
+Result<> Terms::needs_upgrade(std::string_view what) const {
+  if (level_ >= kLevelOfQuotients) return {};
+  return fail(Code::bad_request, "unsupported_sql", "{} is not supported until the upgrade has finished", what);
+}
+
+Result<TermId> Terms::call(Function function, std::vector<TermId> args, std::string_view what, Term rest) {
+  const std::string_view letters = signature_of(function);
+  for (std::size_t at = 0; at < args.size(); ++at) {
+    const std::optional<Type> wanted = type_of_letter(letters[at]);
+    if (wanted) args[at] = TH_TRY(wanted->is_time() ? time(args[at], what) : convert(args[at], *wanted, what));
+  }
+  if (!std::ranges::all_of(args, [this](TermId arg) { return facts_[arg].is_fixed; })) TH_TRY(needs_upgrade(what));
+  rest.op = Op::call;
+  rest.type = type_of_letter(letters.back()).value_or(rest.type);
+  rest.args = std::move(args);
+  rest.low = {std::to_underlying(function)};
+  TH_TRY(check_expression(rest));
+  return add(std::move(rest));
+}
+
+Result<TermId> Terms::retype(TermId id, Type type) {
+  return add({.op = Op::multiply, .type = type, .args = {id, TH_TRY(integer(1))}});
+}
+
+Result<TermId> Terms::as_quotient_if_float(TermId id) {
+  if (type(id) != kReal) return id;
+  return add({.op = Op::to_real, .type = kQuotient, .args = {id}, .low = {1}});
 }
 
 Result<TermId> Terms::reread(TermId id, Kind kind) {
@@ -173,9 +209,8 @@ Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_v
 
 Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   const std::string_view what(&sign, 1);
-  if (sign == '+' && (type(b).is_time() || type(a).kind == Kind::interval)) std::swap(a, b);
-  if ((sign == '+' || sign == '-') && (type(a).is_time() || type(b).kind == Kind::interval))
-    return shift(TH_TRY(time(a, what)), TH_TRY(reread(b, Kind::interval)), sign == '+' ? 1 : -1);
+  const auto is_of_time = [this](TermId id) { return type(id).is_time() || type(id).kind == Kind::interval; };
+  if (is_of_time(a) || is_of_time(b)) return time_arithmetic(*this, sign, a, b);
   a = TH_TRY(number(a, what));
   b = TH_TRY(number(b, what));
   // A rounded quotient and a rate soon have more digits than a row's cell, so their product is a quotient again.
@@ -199,23 +234,8 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
 
 // Unlike 0 - x, it turns the sign of a float's zero.
 Result<TermId> Terms::opposite(TermId id) {
-  return type(id).is_float() ? arithmetic('*', TH_TRY(integer(-1)), id) : arithmetic('-', TH_TRY(integer(0)), id);
-}
-
-Result<TermId> Terms::shift(TermId time, TermId interval, int sign) {
-  if (type(time).kind == Kind::date && type(interval) == Type()) {
-    const TermId length = TH_TRY(arithmetic('*', interval, TH_TRY(integer(Int128{sign} * kDayUs))));
-    return add({.op = Op::add, .type = type(time), .args = {time, length}});
-  }
-  const Constant by = constant_at(interval).value_or(Constant());
-  if (by.type.kind != Kind::interval || !by.value) return mismatch(sign > 0 ? "+" : "-", type(time), type(interval));
-  if (by.months != 0) {
-    const std::optional<Int128> start = constant_at(time).value_or(Constant()).value;
-    if (!start) return unsupported("adding months or years to a time that is not constant");
-    time = TH_TRY(constant({{Kind::time}, add_months(static_cast<std::int64_t>(*start), sign * by.months)}));
-  }
-  const TermId length = TH_TRY(integer(sign * *by.value));
-  return add({.op = Op::add, .type = {Kind::time}, .args = {time, length}});
+  if (type(id).is_float() || type(id).kind == Kind::interval) return arithmetic('*', TH_TRY(integer(-1)), id);
+  return arithmetic('-', TH_TRY(integer(0)), id);
 }
 
 Result<TermId> Terms::round(TermId id, Rounding rounding, int digits) {

@@ -5,8 +5,12 @@
 #include "base/level.h"
 #include "query/plan/constant.h"
 #include "query/plan/facts.h"
+#include "query/run/calls.h"
 
 namespace th::query {
+
+std::unexpected<Error> mismatch(std::string_view what, Type a, Type b);
+std::unexpected<Error> months_only_as_constants();
 
 // The terms of one query, made by SQL's rules for types. Equal terms have one id, which is how an expression is found
 // in GROUP BY. Those of constants are computed at once, but for quotients. A comparison with a constant becomes a range
@@ -31,6 +35,15 @@ class Terms {
   Result<TermId> constant(Constant constant);
   Result<TermId> integer(Int128 value) { return constant({Type(), value}); }
   Result<TermId> null() { return constant({}); }
+
+  // An error while hosts of the release before may have to compute it.
+  Result<> needs_upgrade(std::string_view what) const;
+  // Converts the arguments to the function's types. `rest` has its parameters, and its type where that varies.
+  Result<TermId> call(Function function, std::vector<TermId> args, std::string_view what, Term rest = {});
+  // The same cells, which are neither floats nor texts, as another such type.
+  Result<TermId> retype(TermId id, Type type);
+  // As a quotient, a float can become exact: by the digits that it prints.
+  Result<TermId> as_quotient_if_float(TermId id);
 
   // See read_as().
   Result<TermId> reread(TermId id, Kind kind);
@@ -69,7 +82,6 @@ class Terms {
 
  private:
   Result<Term> fold(Term term) const;
-  Result<TermId> shift(TermId time, TermId interval, int sign);
   Result<TermId> long_constant(Int128 units, Type type);
   Result<TermId> listed_quotient(TermId id, std::vector<Constant> items);
   Result<TermId> or_one_of(TermId test, TermId id, std::vector<Constant> items);

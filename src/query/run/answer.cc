@@ -4,6 +4,7 @@
 
 #include "ingest/formats/cell_text.h"
 #include "ingest/formats/timestamps.h"
+#include "query/run/time_text.h"
 
 namespace th::query {
 namespace {
@@ -21,6 +22,10 @@ void append_value(std::string& out, const Values& column, Row row) {
   if (type.kind == Kind::time) return append_json(out, {.type = ColumnType::timestamp}, narrow);
   if (type.is_float())
     return append_json(out, {.type = ColumnType::float64}, std::isfinite(real_of(value)) ? real_of(value) : Value());
+  if (type.kind == Kind::interval) {
+    append_interval(out += '"', value);
+    return void(out += '"');
+  }
   const std::string time = format_timestamp(narrow);
   append_text(out, std::string_view(time).substr(0, time.find('T')));
 }
@@ -44,7 +49,8 @@ std::vector<std::string> distinct_names(std::span<const Heading> headings) {
 }  // namespace
 
 std::string Heading::type_name() const {
-  constexpr std::array kNames{"int32", "int64", "decimal", "float64", "bool", "string", "timestamp", "date"};
+  constexpr std::array kNames{"int32",  "int64",     "decimal", "float64", "bool",
+                              "string", "timestamp", "date",    "interval"};
   return sort == Sort::decimal ? fmt::format("decimal({},{})", precision, scale) : kNames.at(std::to_underlying(sort));
 }
 

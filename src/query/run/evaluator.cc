@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/run/calendar.h"
+#include "query/run/call_step.h"
 #include "query/run/quotient_step.h"
 
 namespace th::query {
@@ -11,6 +12,7 @@ namespace {
 constexpr std::uint64_t kUnitsOfACell = 4;
 constexpr std::uint64_t kUnitsOfAFraction = 20;
 constexpr std::uint64_t kUnitsOfALongFraction = 500;
+constexpr std::uint64_t kMostTextBytes = 64_MiB;  // Of one batch.
 
 bool is_quotient(const Term& term) { return term.type.kind == Kind::quotient; }
 
@@ -92,16 +94,10 @@ class Step {
     for (std::size_t at = 0; at < values_.size(); ++at) {
       Int128 result = 0;
       if (flags_[at] == 0) flags_[at] = compute(at, result);
-      if (flags_[at] == 0 && !fits(result)) flags_[at] = kOverflow;
+      if (flags_[at] == 0 && !fits<Number>(result, term_.type)) flags_[at] = kOverflow;
       values_[at] = flags_[at] == 0 ? static_cast<Number>(result) : 0;
       has_flags_ |= flags_[at] != 0;
     }
-  }
-
-  bool fits(Int128 value) const {
-    if (sizeof(Number) == sizeof(std::int64_t) || term_.type.is_time())
-      return value == static_cast<std::int64_t>(value);
-    return value > -kUnbounded && value < kUnbounded;
   }
 
   bool choose(Cells<Number> condition, Cells<Number> then, Cells<Number> otherwise) {
@@ -312,6 +308,8 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
       return args[0] == term.type && args[1] == term.type;
     case Op::choose:
       return args[1] == term.type && args[2] == term.type;
+    case Op::call:
+      return is_sound_call(term, args.first(term.args.size()));
     default:
       return term.op >= Op::add && term.op <= Op::remainder && kind != Kind::text && !is_test &&
              args[0].kind != Kind::text && (term.op != Op::divide || term.type.is_float());
@@ -322,8 +320,8 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
 
 std::unexpected<Error> overflow() {
   return fail(Code::budget, "overflow",
-              "a value of the query passes 64 bits in a row or 120 bits in a group, or a division by zero is cast; "
-              "round to fewer digits, or cast an operand to double precision");
+              "a value of the query passes 120 bits, or 64 where it sorts rows, or a function or a cast has no result "
+              "for it, as for a division by zero, the root of a negative number, or a string of over 4096 bytes");
 }
 
 std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows) {
@@ -332,7 +330,8 @@ std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows) {
 
 bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {
   for (std::size_t at = 0; const Term& term : terms) {
-    if (term.args.size() != arity_of(term.op) || term.type.scale > kMostDigits) return false;
+    const bool has_args = term.op == Op::call ? term.args.size() <= 3 : term.args.size() == arity_of(term.op);
+    if (!has_args || term.type.scale > kMostDigits) return false;
     std::array<Type, 3> args;
     for (std::size_t place = 0; place < term.args.size(); ++place) {
       if (term.args[place] >= at) return false;
@@ -349,7 +348,19 @@ Evaluator<Number>::Evaluator(std::span<const Term> terms, Meter& meter)
     : terms_(terms), meter_(meter), cells_(terms.size()) {
   for (const Term& term : terms) {
     if (term.op == Op::constant && term.type.kind == Kind::text) constants_.append(term.texts[0]);
+    calls_.push_back(term.op == Op::call ? std::make_unique<CallStep<Number>>(term, terms, meter) : nullptr);
   }
+}
+
+template <class Number>
+Evaluator<Number>::~Evaluator() = default;
+
+template <class Number>
+Result<bool> Evaluator<Number>::run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags,
+                                         Dictionaries& dictionaries) {
+  const bool has_flags = TH_TRY(calls_[id]->run(cells_, values, flags, dictionaries));
+  if ((text_bytes_ += calls_[id]->text_bytes()) <= kMostTextBytes) return has_flags;
+  return fail(Code::budget, "memory", "the query's functions make over {} bytes of strings at a time", kMostTextBytes);
 }
 
 template <class Number>
@@ -366,6 +377,7 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
   const bool has_grown = rows > room_;
   if (has_grown) make_room(rows);
   fractions_.clear();
+  text_bytes_ = 0;
   std::uint32_t next_code = dictionaries.add(constants_);
   for (std::size_t id = 0, used = 0, quotients = 0; id < terms_.size(); ++id) {
     const Term& term = terms_[id];
@@ -382,6 +394,8 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
       has_flags = term.op == Op::null || value != static_cast<Number>(value);
       std::ranges::fill(values, static_cast<Number>(value));
       if (has_flags) std::fill_n(flags, room_, term.op == Op::null ? kNull : kOverflow);
+    } else if (term.op == Op::call) {
+      has_flags = TH_TRY(run_call(id, values, flags, dictionaries));
     } else {
       has_flags = TH_TRY(Step<Number>(term, terms_, cells_, values, flags, dictionaries.texts(), meter_).run());
     }

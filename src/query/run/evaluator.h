@@ -53,20 +53,27 @@ bool are_sound(std::span<const Term> terms, std::span<const Type> inputs);
 // What an Evaluator holds for the exact values of quotients, in batches of this many rows.
 std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows);
 
+template <class Number>
+class CallStep;
+
 // Computes terms a column at a time: for rows in 64 bits, and for groups and constants in 128. One thread.
 template <class Number>
 class Evaluator {
  public:
   // The terms and the meter outlive it.
   Evaluator(std::span<const Term> terms, Meter& meter);
+  ~Evaluator();
 
-  // It adds the strings of its constants to `dictionaries`, which have those of the inputs.
+  // It adds the strings that it makes to `dictionaries`, which have those of the inputs.
   Result<> run(std::span<const Cells<Number>> inputs, std::size_t rows, Dictionaries& dictionaries);
   // Until the next run, and as long as its inputs.
   Cells<Number> operator[](TermId term) const { return cells_[term]; }
+  // What it holds for the strings of a batch.
+  std::uint64_t text_bytes() const { return text_bytes_; }
 
  private:
   void make_room(std::size_t rows);
+  Result<bool> run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags, Dictionaries& dictionaries);
 
   std::span<const Term> terms_;
   Meter& meter_;
@@ -77,6 +84,8 @@ class Evaluator {
   std::unique_ptr<std::uint8_t[]> flags_;
   std::vector<Fraction> exact_;
   Fractions fractions_;
+  std::vector<std::unique_ptr<CallStep<Number>>> calls_;  // By term.
+  std::uint64_t text_bytes_ = 0;
 };
 
 }  // namespace th::query

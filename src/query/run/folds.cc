@@ -16,18 +16,22 @@ bool add_product(Int128& total, Int128 value, Int128 weight) {
          total > -kUnbounded && total < kUnbounded;
 }
 
-bool add_real(Limbs& limbs, const Values& values, Row row, Int128 weight) {
+// Spelled sums add up by standing side by side. Safe on any bytes.
+bool add_spelled(Limbs& limbs, std::string_view spelled, Int128 weight) {
   bool fits = true;
-  const auto add = [&](std::size_t limb, Int128 value) { fits &= add_product(limbs[limb], value, weight); };
-  if (values.type.is_float()) {
-    abi::RealSum::split(real_of(values.cells[row]), add);
-    return fits;
-  }
-  for (std::string_view rest = values.text_at(row); !rest.empty(); rest.remove_prefix(kSpelledLimbBytes)) {
+  for (; spelled.size() >= kSpelledLimbBytes; spelled.remove_prefix(kSpelledLimbBytes)) {
     Int128 value = 0;
-    std::memcpy(&value, &rest[1], sizeof value);
-    add(static_cast<unsigned char>(rest[0]), value);
+    std::memcpy(&value, &spelled[1], sizeof value);
+    fits &= add_product(limbs[static_cast<unsigned char>(spelled[0]) % limbs.size()], value, weight);
   }
+  return fits;
+}
+
+bool add_real(Limbs& limbs, const Values& values, Row row, Int128 weight) {
+  if (!values.type.is_float()) return add_spelled(limbs, values.text_at(row), weight);
+  bool fits = true;
+  abi::RealSum::split(real_of(values.cells[row]),
+                      [&](std::size_t limb, Int128 value) { fits &= add_product(limbs[limb], value, weight); });
   return fits;
 }
 
@@ -69,17 +73,36 @@ class Folder {
     return total;
   }
 
-  std::optional<Int128> real_total(std::span<const Row> rows) const {
+  std::optional<Limbs> real_total(std::span<const Row> rows) const {
     Limbs limbs{};
     for (const Row row : rows) {
       if (!add_real(limbs, values_, row, weight_of(row))) return std::nullopt;
     }
-    return ordered(abi::RealSum::value(limbs));
+    return limbs;
   }
 
-  Int128 extreme(Fold fold, std::span<const Row> rows) const {
+  // There are rows.
+  Int128 one_of(Fold fold, Pick pick, std::span<const Row> rows) const {
     const auto less = [this](Row a, Row b) { return compare_cells(values_, a, values_, b) < 0; };
-    return values_.cells[fold == Fold::min ? std::ranges::min(rows, less) : std::ranges::max(rows, less)];
+    if (fold != Fold::percentile)
+      return values_.cells[fold == Fold::min ? std::ranges::min(rows, less) : std::ranges::max(rows, less)];
+    std::vector<Row> sorted(rows.begin(), rows.end());
+    if (!std::ranges::is_sorted(sorted, less)) std::ranges::sort(sorted, less);
+    Int128 rank = pick.rank_among(total(Fold::count, rows).value_or(0));
+    const auto found = std::ranges::find_if(sorted, [&](Row row) { return (rank -= weight_of(row)) < 0; });
+    return values_.cells[found != sorted.end() ? *found : sorted.back()];
+  }
+
+  Result<> append_sum(Fold fold, std::span<const Row> rows, ColumnBuilder& out) const {
+    if (fold == Fold::count || values_.type.kind == Kind::exact) {
+      const std::optional<Int128> sum = total(fold, rows);
+      out.append(sum.value_or(0), sum ? 0 : kOverflow);
+      return {};
+    }
+    const std::optional<Limbs> limbs = real_total(rows);
+    if (limbs && fold == Fold::unrounded_sum) return out.append_text(spell_real_sum(*limbs));
+    limbs ? out.append(ordered(abi::RealSum::value(*limbs))) : out.append(0, kOverflow);
+    return {};
   }
 
  private:
@@ -91,28 +114,39 @@ class Folder {
 
 }  // namespace
 
-Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grouped grouped, Work& work) {
+Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grouped grouped, Work& work, Pick pick) {
   TH_TRY(check_values(values));
   if (weights != nullptr) TH_TRY(check_values(*weights));
   TH_TRY(work.hold((grouped.group_of.size() + grouped.groups) * sizeof(Row)));
-  const bool is_extreme = fold == Fold::min || fold == Fold::max;
-  const bool adds_reals = fold == Fold::sum && values.type.kind != Kind::exact;
-  const Type type = fold == Fold::count ? Type() : adds_reals ? Type{Kind::real} : values.type;
-  Values folded = TH_TRY(work.new_column(type, grouped.groups));
-  if (is_extreme) folded.texts = values.texts;
+  const bool picks = fold == Fold::min || fold == Fold::max || fold == Fold::percentile;
+  const bool adds_reals = !picks && fold != Fold::count && values.type.kind != Kind::exact;
+  const Type type = fold == Fold::count           ? Type()
+                    : fold == Fold::unrounded_sum ? Type{Kind::text}
+                    : adds_reals                  ? Type{Kind::real}
+                                                  : values.type;
+  ColumnBuilder folded = TH_TRY(ColumnBuilder::make(type, grouped.groups, work));
   const Members members(values, grouped);
   const Folder folder(values, weights);
   for (Row group = 0; group < grouped.groups; ++group) {
     const std::span<const Row> rows = members.of(group);
     TH_TRY(work.spend(rows.size() + (adds_reals ? abi::RealSum::kLimbs : 0)));
-    if (is_extreme) {
-      rows.empty() ? folded.append(0, kNull) : folded.append(folder.extreme(fold, rows));
+    if (!picks) {
+      TH_TRY(folder.append_sum(fold, rows, folded));
       continue;
     }
-    const std::optional<Int128> total = adds_reals ? folder.real_total(rows) : folder.total(fold, rows);
-    folded.append(total.value_or(0), total ? 0 : kOverflow);
+    rows.empty() ? folded.append(0, kNull) : folded.append(folder.one_of(fold, pick, rows));
   }
-  return folded;
+  Values column = std::move(folded).finish();
+  if (picks) column.texts = values.texts;
+  return column;
+}
+
+std::optional<double> variance_of(std::string_view sum, std::string_view squares, Int128 count, bool of_sample) {
+  Limbs of_values{};
+  Limbs of_squares{};
+  const Int128 divisor = count - (of_sample ? 1 : 0);
+  if (divisor <= 0 || !add_spelled(of_values, sum, 1) || !add_spelled(of_squares, squares, 1)) return std::nullopt;
+  return nearest_variance(of_values, of_squares, count, divisor);
 }
 
 std::string spell_real_sum(const Limbs& limbs) {

@@ -15,9 +15,12 @@ struct Grouped {
 
 // A value for each group. A row counts as many times as its weight says, or once. A count or a sum of no values is
 // zero. A sum of texts is a float: it adds up what spell_real_sum() has made.
-Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grouped grouped, Work& work);
+Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grouped grouped, Work& work,
+                    Pick pick = {});
 
 // A sum of floats that is not yet rounded, as bytes.
 std::string spell_real_sum(const abi::RealSum::Limbs& limbs);
+// Rounded once, from such sums of the values and of their squares. Nothing if there are too few values.
+std::optional<double> variance_of(std::string_view sum, std::string_view squares, Int128 count, bool of_sample);
 
 }  // namespace th::query

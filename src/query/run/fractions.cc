@@ -2,6 +2,7 @@
 
 #include <boost/multiprecision/cpp_int.hpp>
 #include <charconv>
+#include <ranges>
 
 namespace th::query {
 namespace {
@@ -75,6 +76,18 @@ double nearest_real(Int128 value, int scale, Int128 divisor) {
       std::max(std::fabs(over), std::fabs(under)) < kExactBelow)
     return over / under;
   return nearest_to({Long(value) * Long(raise), Long(divisor) * Long(lower)});
+}
+
+double nearest_variance(std::span<const Int128> sum, std::span<const Int128> squares, Int128 count, Int128 divisor) {
+  constexpr unsigned kLimbBits = 32;
+  const Long one = Long(1) << 1074U;
+  const auto units_of = [](std::span<const Int128> limbs) {
+    Long units = 0;
+    for (const Int128 limb : limbs | std::views::reverse) units = units * (std::int64_t{1} << kLimbBits) + limb;
+    return units;
+  };
+  const Long total = units_of(sum);
+  return nearest_to({units_of(squares) * one * count - total * total, one * one * count * divisor});
 }
 
 struct Fractions::Longs {

@@ -3,6 +3,7 @@
 #include <compare>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 
 #include "query/run/term.h"
@@ -11,6 +12,9 @@ namespace th::query {
 
 // The float nearest to value / (10^scale * divisor). A division in long double would round twice.
 double nearest_real(Int128 value, int scale, Int128 divisor = 1);
+
+// The float nearest to (count * squares - sum * sum) / (count * divisor), for the limbs of two finite RealSums.
+double nearest_variance(std::span<const Int128> sum, std::span<const Int128> squares, Int128 count, Int128 divisor);
 
 // A rational number, not always in lowest terms. One whose parts pass 64 bits lies in the Fractions that made it.
 struct Fraction {

@@ -28,8 +28,8 @@ Result<Groups> find_groups(const Relation& input, std::span<const std::uint32_t>
 Result<Values> aggregate(const GroupPlan& plan, const GroupPlan::Aggregate& wanted, const Relation& input,
                          Grouped grouped, Work& work) {
   const Values& values = input[wanted.column];
-  if (!wanted.distinct)
-    return fold(wanted.fold, values, wanted.weights ? &input[*wanted.weights] : nullptr, grouped, work);
+  const Values* const weights = wanted.weights ? &input[*wanted.weights] : nullptr;
+  if (!wanted.distinct) return fold(wanted.fold, values, weights, grouped, work, wanted.pick);
   std::vector<std::uint32_t> keys = plan.keys;
   keys.push_back(wanted.column);
   std::vector<Row> group_of(input.rows, kNoRow);

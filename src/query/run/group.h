@@ -12,6 +12,7 @@ struct GroupPlan {
     std::uint32_t column = 0;
     bool distinct = false;
     std::optional<std::uint32_t> weights;
+    Pick pick;
   };
 
   std::vector<std::uint32_t> keys;

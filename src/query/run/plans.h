@@ -13,7 +13,35 @@ namespace th::query {
 inline constexpr Level kPartitionLevel = 3;
 
 // What the values of a term come to in a group. Nulls are left out.
-enum class Fold : std::uint8_t { count, sum, min, max };
+enum class Fold : std::uint8_t {
+  count,
+  sum,
+  min,
+  max,
+  // Only on the coordinator.
+  unrounded_sum,  // Of floats, as spell_real_sum() gives it.
+  percentile,     // The value that a Pick names.
+};
+
+// One of a group's values, by its place in their order.
+struct Pick {
+  static constexpr int kDigits = 9;
+  // The first two are the neighbours of a point between the least and the greatest. The others are the first value at
+  // which the share of those passed reaches the fraction.
+  enum class Rule : std::uint8_t { below, above, reaching, reaching_from_the_top };
+
+  Rule rule = Rule::below;
+  std::int64_t fraction = 0;  // From 0 to 1, without its point.
+
+  // From zero.
+  Int128 rank_among(Int128 values) const {
+    constexpr Int128 kOne = power_of_ten(kDigits);
+    if (rule <= Rule::above) return (fraction * (values - 1) + (rule == Rule::above ? kOne - 1 : 0)) / kOne;
+    const Int128 passed = std::max<Int128>((fraction * values + kOne - 1) / kOne, 1);
+    return rule == Rule::reaching ? passed - 1 : values - passed;
+  }
+  bool operator==(const Pick&) const = default;
+};
 
 struct SortKey {
   std::uint32_t column = 0;
@@ -141,6 +169,7 @@ struct RowPlan {
     std::vector<std::uint32_t> counted_once;  // Measures that count the distinct values of the partition key.
     std::uint32_t best_rows = 0;              // If set, only so many rows matter: the highest in the first measure.
     std::vector<std::uint32_t> descending;    // Keys that are texts and sort the other way. They cannot be read back.
+    std::vector<std::uint32_t> extremes;      // Tallies that need only the least and the greatest text of each group.
     // The rows go through these, and what comes out are the inputs of the terms.
     std::vector<std::variant<ComputePlan, WindowPlan, Joined>> steps;
     std::string second_table;

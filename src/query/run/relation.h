@@ -36,6 +36,11 @@ inline std::strong_ordering compare_cells(const Values& one, Row a, const Values
   return one.type.kind == Kind::text ? one.text_at(a) <=> other.text_at(b) : one.cells[a] <=> other.cells[b];
 }
 
+// Also of two nulls.
+inline bool is_same(const Values& one, Row a, const Values& other, Row b) {
+  return one.flags[a] == other.flags[b] && (one.flags[a] != 0 || compare_cells(one, a, other, b) == 0);
+}
+
 // Rows in memory, in an order. Its columns never change, so relations and threads share them.
 struct Relation {
   Row rows = 0;

@@ -4,13 +4,15 @@
 #include <numeric>
 #include <queue>
 #include <ranges>
+#include <set>
 
 #include "base/contains.h"
 #include "base/memory_account.h"
-#include "query/run/evaluator.h"
 #include "query/run/first_pairs.h"
 #include "query/run/keys.h"
 #include "query/run/prepared_rows.h"
+#include "query/run/row_evaluator.h"
+#include "query/run/text_extremes.h"
 #include "tallyhost/abi/real_sum.h"
 
 namespace th::query {
@@ -55,6 +57,16 @@ std::vector<abi::ColumnType> cell_types(const RowPlan& plan) {
   return types;
 }
 
+std::vector<TermId> outputs_of(const RowPlan& plan) {
+  std::set<TermId> outputs;
+  if (plan.where) outputs.insert(*plan.where);
+  for (const RowPlan::Tally& tally : plan.tallies) {
+    outputs.insert(tally.keys.begin(), tally.keys.end());
+    for (const RowPlan::Measure measure : tally.measures) outputs.insert(measure.term);
+  }
+  return {outputs.begin(), outputs.end()};
+}
+
 // Arrays that last for one batch, and whose memory is used again for the next.
 template <class T>
 class Arrays {
@@ -77,7 +89,7 @@ class RowRun {
         sink_(sink),
         budget_(allowance.budget),
         meter_(allowance),
-        evaluator_(plan.terms, meter_),
+        evaluator_(plan.terms, outputs_of(plan), meter_),
         types_(cell_types(plan)),
         cells_(types_.size()),
         inputs_(types_.size()) {
@@ -99,6 +111,7 @@ class RowRun {
         for (std::uint32_t first = 0; first < rows; first += batch_rows_)
           TH_TRY(run_batch(first, std::min(rows - first, batch_rows_)));
       }
+      for (auto& [tally, extremes] : extremes_) TH_TRY(emit_extremes(tally, extremes));
     }
     return {};
   }
@@ -107,6 +120,8 @@ class RowRun {
   Result<> hold(std::uint64_t key_bytes) {
     std::uint64_t size_bytes = arrays_bytes_ + key_bytes + best_scores_.size() * sizeof(std::int64_t);
     for (const auto& [measure, pairs] : counted_) size_bytes += pairs.size_bytes();
+    for (const auto& [tally, extremes] : extremes_) size_bytes += extremes.size_bytes();
+    size_bytes += evaluator_.further_bytes();
     if (size_bytes > budget_.memory_bytes)
       return fail(Code::budget, "memory", "the query needs more than its {} bytes of memory", budget_.memory_bytes);
     return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
@@ -120,6 +135,7 @@ class RowRun {
     measures_.clear();
     open_inputs(first, rows);
     TH_TRY(evaluator_.run(inputs_, rows, dictionaries_));
+    TH_TRY(hold(0));
     Places selected = std::span(kEveryPlace).first(rows);
     if (plan_.where) selected = TH_TRY(keep(selected, evaluator_[*plan_.where], /*only_true=*/true));
     if (plan_.by_partition->best_rows != 0) selected = TH_TRY(keep_best(selected));
@@ -127,9 +143,9 @@ class RowRun {
     made_keys_.clear();
     made_keys_.append(kNullKey);
     for (const RowPlan::Tally& tally : plan_.tallies) {
-      const Places own = &tally == plan_.tallies.data()
-                             ? selected
-                             : TH_TRY(keep(selected, evaluator_[tally.keys.back()], /*only_true=*/false));
+      const auto number = static_cast<std::uint32_t>(&tally - plan_.tallies.data());
+      Places own = number == 0 ? selected : TH_TRY(keep(selected, evaluator_[tally.keys.back()], /*only_true=*/false));
+      if (contains(plan_.by_partition->extremes, number)) own = {};
       keys_.push_back(TH_TRY(tally.composite ? composite_keys(tally, own) : simple_keys(tally, own)));
       for (const RowPlan::Measure measure : tally.measures) {
         measures_.push_back(TH_TRY(values_of(measure, own)));
@@ -138,6 +154,7 @@ class RowRun {
     }
     dictionaries_.add(made_keys_);
     for (const std::uint32_t measure : plan_.by_partition->counted_once) TH_TRY(count_once(measure, selected));
+    for (const std::uint32_t tally : plan_.by_partition->extremes) note_extremes(tally, selected);
     TH_TRY(meter_.spend(rows * (keys_.size() + measures_.size()) * kUnitsOfAnEmit));
     return sink_.add({keys_, measures_, dictionaries_.texts()});
   }
@@ -230,6 +247,44 @@ class RowRun {
     return hold(0);
   }
 
+  void note_extremes(std::uint32_t tally, Places rows) {
+    const Column column = evaluator_[plan_.tallies[tally].keys.back()];
+    const EmittedTexts texts = dictionaries_.texts();
+    TextExtremes& extremes = extremes_[tally];
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      if (column.flags[rows[at]] == 0)
+        extremes.add(keys_[0].empty() ? "" : texts[keys_[0][at]], texts[column.values[rows[at]]]);
+    }
+  }
+
+  // At the end of a partition.
+  Result<> emit_extremes(std::uint32_t number, TextExtremes& extremes) {
+    const RowPlan::Tally& tally = plan_.tallies[number];
+    made_keys_.clear();
+    TH_TRY(extremes.drain([&](std::string_view group, std::string_view text) {
+      std::string& bytes = made_keys_.bytes().append(group);
+      if (tally.composite && plan_.terms[tally.keys.back()].nullable) bytes += '\0';
+      tally.composite ? append_key_text(bytes, text) : void(bytes += text);
+      return made_keys_.end_text() + 1 < abi::kChunkRows ? Result<>() : emit_made_keys(number);
+    }));
+    return emit_made_keys(number);
+  }
+
+  Result<> emit_made_keys(std::uint32_t tally) {
+    const std::size_t count = made_keys_.size();
+    std::vector<std::int64_t> codes(kEveryPlace.begin(), kEveryPlace.begin() + count);
+    keys_.assign(plan_.tallies.size(), {});
+    keys_[tally] = codes;
+    measures_.assign(plan_.tallies[0].measures.size() + plan_.tallies.size() - 1, {});
+    measures_[plan_.tallies[0].measures.size() + tally - 1] = {std::span(kOnes).first(count),
+                                                               std::span(kEveryPlace).first(count)};
+    Dictionaries made;
+    made.add(made_keys_);
+    TH_TRY(sink_.add({keys_, measures_, made.texts()}));
+    made_keys_.clear();
+    return {};
+  }
+
   std::span<const std::int64_t> gather(TermId id, Places rows) {
     const std::int64_t* const values = evaluator_[id].values;
     const Type type = plan_.terms[id].type;
@@ -311,14 +366,15 @@ class RowRun {
   EmitSink& sink_;
   const abi::Budget& budget_;
   Meter meter_;
-  Evaluator<std::int64_t> evaluator_;
+  RowEvaluator evaluator_;
   std::uint32_t batch_rows_ = abi::kChunkRows;
   std::uint64_t arrays_bytes_ = 0;
   MemoryAccount::Lease lease_;
   const std::vector<abi::ColumnType> types_;
   std::vector<CellColumn> cells_;
   std::priority_queue<std::int64_t, std::vector<std::int64_t>, std::greater<>> best_scores_;
-  std::map<std::uint32_t, FirstPairs> counted_;  // By measure, of the current partition.
+  std::map<std::uint32_t, FirstPairs> counted_;     // By measure, of the current partition.
+  std::map<std::uint32_t, TextExtremes> extremes_;  // Likewise by tally.
 
   // Of the current batch.
   std::vector<Column> inputs_;
@@ -345,9 +401,14 @@ bool is_sound(const RowPlan& plan) {
   const auto is_count = [&](std::uint32_t at) {
     return at < plan.tallies[0].measures.size() && plan.tallies[0].measures[at].fold == Fold::count;
   };
+  const auto has_texts = [&](std::uint32_t at) {
+    return at > 0 && at < plan.tallies.size() && plan.terms[plan.tallies[at].keys.back()].type.kind == Kind::text &&
+           plan.tallies[0].composite == !plan.tallies[0].keys.empty();
+  };
   return inputs && are_sound(plan.terms, *inputs) && (!plan.where || is_term(*plan.where)) && !plan.tallies.empty() &&
          plan.tallies.size() <= abi::kMaxTallies && std::ranges::all_of(plan.tallies, is_tally) &&
          std::ranges::all_of(plan.by_partition->counted_once, is_count) &&
+         std::ranges::all_of(plan.by_partition->extremes, has_texts) &&
          (plan.by_partition->is_set || plan.by_partition.is_left_out());
 }
 

@@ -22,6 +22,7 @@ struct StagePlan {
   std::vector<Aggregate> aggregates;
   bool lists_rows = false;  // Each group stands for rows that are equal.
   bool is_joined = false;   // The coordinator joins its groups to other rows.
+  bool may_prune = false;   // Remedies::prunes would make it send less.
 };
 
 // The partial has the tallies of describe(stage.rows), or is empty if no row was read.

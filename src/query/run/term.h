@@ -18,7 +18,7 @@ enum class Kind : std::uint8_t {
   text,      // A code of a dictionary.
   time,      // Microseconds since 1970.
   date,      // The time at which it begins.
-  interval,  // Only a constant: microseconds in `low`, and months in `high`.
+  interval,  // Microseconds. A constant may also have months, in `high`.
   unknown,   // Only the word NULL.
   // Of exact numbers, or computed from such quotients and exact numbers. It is the nearest `real`, beside which the
   // evaluator keeps the exact value. No plan has it before level 3.
@@ -36,8 +36,15 @@ struct Type {
 };
 
 inline constexpr int kMostDigits = 36;
-// Beyond every value. Arithmetic on rows must also fit 64 bits.
+// Beyond every value. One that leaves a host must also fit 64 bits.
 inline constexpr Int128 kUnbounded = Int128{1} << 120;
+
+template <class Number>
+bool fits(Int128 value, Type type) {
+  if (sizeof(Number) == sizeof(std::int64_t) || type.is_time() || type.kind == Kind::interval)
+    return value == static_cast<std::int64_t>(value);
+  return value > -kUnbounded && value < kUnbounded;
+}
 
 constexpr Int128 power_of_ten(int digits) {
   Int128 power = 1;
@@ -98,8 +105,11 @@ enum class Op : std::uint8_t {
   coalesce,  // The second if the first is null.
   // With three.
   choose,  // The second if the first is true, and else the third.
+  // With up to three. No plan has it before level 3.
+  call,  // The Function `low`.
 };
 
+// Of any but a call.
 constexpr std::size_t arity_of(Op op) { return op <= Op::null ? 0 : op < Op::add ? 1 : op < Op::choose ? 2 : 3; }
 
 enum class Rounding : std::uint8_t { nearest, down, up };  // A half goes away from zero.

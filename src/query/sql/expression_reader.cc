@@ -18,6 +18,16 @@ Syntax negated_if(bool negated, Syntax inner) {
   return outer;
 }
 
+// The grammar wraps a pattern and its escape in a call.
+Syntax with_escape(Syntax like) {
+  if (like.args[1].kind != Kind::function || like.args[1].name != "like_escape" || like.args[1].args.size() != 2)
+    return like;
+  std::vector<Syntax> both = std::move(like.args[1].args);
+  like.args[1] = std::move(both[0]);
+  like.args.push_back(std::move(both[1]));
+  return like;
+}
+
 Result<Syntax> read_column(std::span<const Tree> parts) {
   if (parts.size() == 3 && TH_TRY(text_of(parts.front())) == "public") parts = parts.subspan(1);
   if (parts.size() > 2) return unsupported("a schema before a column");
@@ -69,6 +79,7 @@ Result<Syntax> ExpressionReader::read(const std::string& type, const Tree& node)
     return negated_if(node.at("nulltesttype") != "IS_NULL", TH_TRY(with({Kind::is_null}, node, {"arg"})));
   if (type == "SQLValueFunction") {
     const std::string name = node.at("op");
+    if (name == "SVFOP_USER") return Syntax{Kind::column, "user"};
     return Syntax{Kind::function, absl::AsciiStrToLower(name.substr(name.find('_') + 1))};
   }
   if (type != "BoolExpr") return beyond(type);
@@ -99,7 +110,8 @@ Result<Syntax> ExpressionReader::read_operation(const Tree& node) {
   if (kind == "AEXPR_IN") return make({Kind::in}, sign == "<>");
   if ((kind == "AEXPR_OP_ANY" && sign == "=") || (kind == "AEXPR_OP_ALL" && sign == "<>"))
     return negated_if(sign == "<>", TH_TRY(read_array_test(node)));
-  if (kind == "AEXPR_LIKE") return make({Kind::like}, sign == "!~~");
+  if (kind == "AEXPR_LIKE" || kind == "AEXPR_ILIKE")
+    return negated_if(sign.starts_with('!'), with_escape(TH_TRY(make({Kind::like, sign}, false))));
   if (kind == "AEXPR_NULLIF") return make({Kind::function, "nullif"}, false);
   if (kind == "AEXPR_BETWEEN" || kind == "AEXPR_NOT_BETWEEN") return make({Kind::between}, kind.contains("NOT"));
   if (kind == "AEXPR_DISTINCT" || kind == "AEXPR_NOT_DISTINCT") return make({Kind::is_distinct}, kind.contains("NOT"));
@@ -107,19 +119,26 @@ Result<Syntax> ExpressionReader::read_operation(const Tree& node) {
 }
 
 Result<Syntax> ExpressionReader::read_function(const Tree& node) {
-  TH_TRY(allow_only(node, {"funcname", "funcformat", "args", "agg_star", "agg_distinct", "agg_filter", "over"}));
+  TH_TRY(allow_only(node, {"funcname", "funcformat", "args", "agg_star", "agg_distinct", "agg_filter", "over",
+                           "agg_order", "agg_within_group"}));
   const std::string name = TH_TRY(name_at(node, "funcname"));
-  if (name == "timezone") return unsupported("AT TIME ZONE");
-  if (name == "like_escape") return unsupported("ESCAPE");
   if (node.contains("agg_star") && name != "count") return beyond("A_Star");
   std::shared_ptr<const Over> over;
   if (node.contains("over")) over = std::make_shared<const Over>(TH_TRY(read_over(node.at("over"))));
-  return with({.kind = Kind::function,
-               .name = name,
-               .distinct = node.contains("agg_distinct"),
-               .filtered = node.contains("agg_filter"),
-               .over = std::move(over)},
-              node, {"args", "agg_filter"});
+  Syntax call{.kind = Kind::function,
+              .name = name,
+              .distinct = node.contains("agg_distinct"),
+              .filtered = node.contains("agg_filter"),
+              .over = std::move(over)};
+  if (node.contains("agg_order")) {
+    if (!node.contains("agg_within_group")) return beyond("agg_order");
+    if (!name.starts_with("percentile_")) return unsupported("WITHIN GROUP after " + name);
+    for (SortClause& sort : TH_TRY(read_sorts(node, "agg_order"))) {
+      call.descending = sort.descending;
+      call.args.push_back(std::move(sort.value));
+    }
+  }
+  return with(std::move(call), node, {"args", "agg_filter"});
 }
 
 Result<Syntax> ExpressionReader::read_cast(const Tree& node) {

@@ -49,11 +49,6 @@ void skip_spaces(std::string_view& rest) {
   take(rest, end_of_run(rest, 0, [](char each) { return absl::ascii_isspace(static_cast<unsigned char>(each)); }));
 }
 
-bool takes(std::string_view& rest, char sign) {
-  skip_spaces(rest);
-  return rest.starts_with(sign) && !take(rest, 1).empty();
-}
-
 // With both quotes. Zero if it does not close.
 std::size_t quoted_size(std::string_view text) {
   for (std::size_t at = text.find(text[0], 1); at != std::string_view::npos; at = text.find(text[0], at + 2)) {
@@ -71,6 +66,26 @@ std::size_t comment_size(std::string_view text) {
     if (pair == "*/" && --depth == 0) return at;
   }
   return 0;
+}
+
+// Spaces and comments, up to one that does not close.
+void skip_blanks(std::string_view& rest) {
+  for (std::size_t before = SIZE_MAX; std::exchange(before, rest.size()) != rest.size();) {
+    skip_spaces(rest);
+    if (rest.starts_with("--")) take(rest, rest.find_first_of("\r\n"));
+    if (rest.starts_with("/*")) take(rest, comment_size(rest));
+  }
+}
+
+bool takes(std::string_view& rest, char sign) {
+  skip_blanks(rest);
+  return rest.starts_with(sign) && !take(rest, 1).empty();
+}
+
+bool takes_null(std::string_view& rest) {
+  skip_blanks(rest);
+  const std::string_view word = rest.substr(0, end_of_run(rest, 0, is_in_word));
+  return absl::EqualsIgnoreCase({word.data(), word.size()}, "null") && !take(rest, word.size()).empty();
 }
 
 // Zero if the text starts with no number.
@@ -141,7 +156,18 @@ std::optional<std::string> Lifted::name_behind(std::string_view parsed) const {
   return std::nullopt;
 }
 
-Result<> Lifted::add_name(std::string_view written) {
+std::string Lifted::as_written(const std::string& alias) const {
+  const std::string* found = nullptr;
+  for (const std::string& written : aliases_) {
+    if (name_of(written) != alias) continue;
+    if (written.starts_with('"') || (found != nullptr && *found != written)) return alias;
+    found = &written;
+  }
+  return found != nullptr ? *found : alias;
+}
+
+Result<> Lifted::add_name(std::string_view written, bool is_alias) {
+  if (is_alias) aliases_.emplace_back(written);
   if (written.size() >= kMostParsedNameBytes) {
     if (absl::EndsWithIgnoreCase(shape_, "u&")) return unsupported("a long name with escapes");
     long_names_.push_back({shape_.size(), written.size()});
@@ -152,9 +178,8 @@ Result<> Lifted::add_name(std::string_view written) {
 
 Result<> Lifted::take_token(std::string_view& rest) {
   const std::size_t before = rest.size();
-  skip_spaces(rest);
-  if (rest.starts_with("--")) take(rest, rest.find_first_of("\r\n"));
-  if (rest.starts_with("/*") && take(rest, comment_size(rest)).empty()) return bad_sql("a comment does not close");
+  skip_blanks(rest);
+  if (rest.starts_with("/*")) return bad_sql("a comment does not close");
   if (rest.size() != before) {
     if (!shape_.ends_with(' ')) shape_ += ' ';
     return {};
@@ -162,6 +187,7 @@ Result<> Lifted::take_token(std::string_view& rest) {
   if (has_ended_) return bad_sql("give one SELECT, and nothing after its semicolon");
   has_ended_ = rest[0] == ';';
   const bool may_open_list = std::exchange(follows_in_, false);
+  const bool is_alias = std::exchange(follows_as_, false);
   if (rest[0] == '\'' || number_size(rest) != 0) {
     if (rest[0] == '\'' && (absl::EndsWithIgnoreCase(shape_, " e") || absl::EndsWithIgnoreCase(shape_, "u&")))
       return unsupported("a string with escapes");
@@ -172,7 +198,7 @@ Result<> Lifted::take_token(std::string_view& rest) {
     end_parameter();
   } else if (rest[0] == '"') {
     if (quoted_size(rest) == 0) return bad_sql("a name in double quotes does not close");
-    TH_TRY(add_name(take(rest, quoted_size(rest))));
+    TH_TRY(add_name(take(rest, quoted_size(rest)), is_alias));
   } else if (is_given(rest)) {
     TH_TRY(take_given(rest));
   } else if (rest[0] == '$' || rest[0] == '?') {
@@ -180,7 +206,11 @@ Result<> Lifted::take_token(std::string_view& rest) {
   } else if (is_in_word(rest[0])) {
     const std::string_view word = take(rest, end_of_run(rest, 0, is_in_word));
     follows_in_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "in");
-    TH_TRY(add_name(word));
+    follows_as_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "as");
+    // After the keyword the grammar takes no parameter as a size, but after the name it does.
+    const bool has_size = rest.starts_with('(') && absl::EqualsIgnoreCase({word.data(), word.size()}, "varchar");
+    // The type of a cast is no alias.
+    TH_TRY(add_name(has_size ? R"("varchar")" : word, is_alias && !rest.starts_with(')') && !rest.starts_with('(')));
   } else {
     shape_ += take(rest, 1);
     if (may_open_list && shape_.back() == '(' && take_list(rest)) shape_ += ')';
@@ -217,19 +247,24 @@ std::optional<Literal> Lifted::take_item(std::string_view& rest) {
   return literal != nullptr ? std::optional(*literal) : std::nullopt;
 }
 
-// If only literals follow up to the closing bracket, it takes them and that.
+// If only literals and nulls follow up to the closing bracket, it takes them and that.
 bool Lifted::take_list(std::string_view& rest) {
   std::string_view ahead = rest;
-  for (bool has_more = true; has_more;) {
-    const bool is_negative = takes(ahead, '-');
-    std::optional<Literal> literal = is_negative ? take_literal(ahead) : take_item(ahead);
-    if (!literal || (is_negative && literal->is_text)) break;
-    if (is_negative) literal->text.insert(0, 1, '-');
-    literals_.push_back(*std::move(literal));
+  for (bool has_more = true, has_null = false; has_more;) {
+    if (takes_null(ahead)) {
+      has_null = true;
+    } else {
+      const bool is_negative = takes(ahead, '-');
+      std::optional<Literal> literal = is_negative ? take_literal(ahead) : take_item(ahead);
+      if (!literal || (is_negative && literal->is_text)) break;
+      if (is_negative) literal->text.insert(0, 1, '-');
+      literals_.push_back(*std::move(literal));
+    }
     has_more = takes(ahead, ',');
     if (has_more || !takes(ahead, ')')) continue;
     rest = ahead;
     end_parameter();
+    if (has_null) shape_ += ", null";
     return true;
   }
   literals_.resize(ends_.back());

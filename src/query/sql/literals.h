@@ -34,6 +34,8 @@ class Lifted {
   std::string shape_with_stand_ins() const;
   // The name that a string of the parser's stands for, if it is a stand-in.
   std::optional<std::string> name_behind(std::string_view parsed) const;
+  // The parser gives a name after AS in lower case. This is its case in the statement, if it has only one there.
+  std::string as_written(const std::string& alias) const;
   // Parameters count from 1.
   std::span<const Literal> literals_of(std::uint32_t parameter) const;
 
@@ -44,7 +46,7 @@ class Lifted {
   Result<const Parameter*> find_given(std::string_view& rest);
   std::optional<Literal> take_item(std::string_view& rest);
   void end_parameter();
-  Result<> add_name(std::string_view written);
+  Result<> add_name(std::string_view written, bool is_alias);
 
   struct LongName {
     std::size_t start = 0;  // In the shape.
@@ -57,7 +59,9 @@ class Lifted {
   std::vector<LongName> long_names_;
   std::vector<Literal> literals_;
   std::vector<std::size_t> ends_{0};
+  std::vector<std::string> aliases_;
   bool follows_in_ = false;
+  bool follows_as_ = false;
   bool has_ended_ = false;
 };
 

@@ -24,7 +24,7 @@ struct Syntax {
     negation,
     in,       // The subject, and then the items.
     between,  // The subject, and both ends.
-    like,
+    like,     // The subject, the pattern, and perhaps the escape. For ILIKE, `name` ends with *.
     is_null,
     is_true,
     is_distinct,
@@ -43,6 +43,7 @@ struct Syntax {
   std::uint32_t number = 0;
   bool distinct = false;
   bool filtered = false;
+  bool descending = false;           // Of WITHIN GROUP, whose value is the first of `args`.
   std::shared_ptr<const Over> over;  // Of a window function.
   std::shared_ptr<const Select> select;
 };

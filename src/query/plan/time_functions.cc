@@ -1,0 +1,194 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
+
+#include "ingest/formats/bad_input.h"
+#include "query/plan/builtins.h"
+#include "query/run/calendar.h"
+#include "query/run/time_text.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+constexpr Type kTime{Kind::time};
+constexpr Type kInterval{Kind::interval};
+constexpr Type kSeconds{Kind::exact, 6};
+
+Result<TermId> bucket(Terms& terms, const Constant& width, TermId time, Type type, std::int64_t origin_us = kMondayUs) {
+  const auto length_us = static_cast<std::int64_t>(width.value.value_or(0));
+  if (width.type.kind != Kind::interval || (length_us != 0) == (width.months != 0) || length_us + width.months < 0)
+    return bad_sql("the width of a bucket must be a positive interval, either of months or without any");
+  if (width.months != 0)
+    return terms.add({.op = Op::month_bucket, .type = type, .args = {time}, .low = {width.months}});
+  return terms.add({.op = Op::bucket, .type = type, .args = {time}, .low = {length_us}, .high = {origin_us}});
+}
+
+Result<Constant> unit_at(const Invocation& call) {
+  const std::string unit = TH_TRY(text_at(call.terms, call.args[0], "the unit of " + call.name));
+  Result<Constant> width = read_as({{Kind::text}, 0, "1 " + unit}, Kind::interval);
+  // Such as `m`, which may be a month.
+  if (!width || unit.contains(' ') || unit.size() < 2) return unsupported("the unit " + quoted_text(unit));
+  return width;
+}
+
+Result<TermId> in_zone(Terms& terms, Function direction, TermId zone, TermId time) {
+  return terms.call(direction, {time}, "a time zone",
+                    {.list = TH_TRY(transitions_of(TH_TRY(text_at(terms, zone, "a time zone"))))});
+}
+
+Result<TermId> date_trunc(const Invocation& call) {
+  Terms& terms = call.terms;
+  const Constant width = TH_TRY(unit_at(call));
+  const TermId time = TH_TRY(terms.time(call.args[1], call.name));
+  if (call.args.size() == 2) return bucket(terms, width, time, kTime);
+  const TermId local = TH_TRY(in_zone(terms, Function::to_local, call.args[2], time));
+  const TermId start = TH_TRY(bucket(terms, width, local, kTime));
+  if (width.months != 0 || width.value >= kDayUs) return in_zone(terms, Function::from_local, call.args[2], start);
+  // Of an hour that is repeated, each keeps its offset.
+  return terms.arithmetic('-', time, TH_TRY(terms.arithmetic('-', local, start)));
+}
+
+Result<TermId> time_bucket(const Invocation& call) {
+  Terms& terms = call.terms;
+  const Constant width = TH_TRY(read_as(terms.constant_at(call.args[0]).value_or(Constant()), Kind::interval));
+  const TermId time = TH_TRY(terms.convert(call.args[1], kTime, call.name));
+  std::optional<Int128> origin_us = kMondayUs;
+  if (call.args.size() == 3) {
+    origin_us = terms.constant_at(TH_TRY(terms.time(call.args[2], call.name))).value_or(Constant()).value;
+    if (width.months != 0) return unsupported("an origin for buckets of months");
+  }
+  if (!origin_us) return bad_sql("the origin of {} must be a constant", call.name);
+  const TermId start = TH_TRY(bucket(terms, width, time, kTime, static_cast<std::int64_t>(*origin_us)));
+  return terms.type(call.args[1]).kind == Kind::date && call.name != "date_bin" ? date_of(terms, start) : start;
+}
+
+Result<TermId> whole(Terms& terms, TermId id, Int128 unit) {
+  return terms.call(Function::whole_quotient, {id, TH_TRY(terms.integer(unit))}, "a part of a time");
+}
+
+Result<TermId> part(Terms& terms, TimePart which, TermId time) {
+  return terms.add({.op = Op::part_of_time, .args = {time}, .low = {std::to_underlying(which)}});
+}
+
+// Other databases keep the days of an interval apart from its hours. Only in a difference are those known to be few.
+Result<TermId> part_of_interval(Terms& terms, const std::string& unit, TermId interval) {
+  const std::map<std::string, std::pair<std::int64_t, int>> units{{"day", {kDayUs, INT32_MAX}},
+                                                                  {"hour", {kHourUs, 24}},
+                                                                  {"minute", {60 * kSecondUs, 60}},
+                                                                  {"second", {kSecondUs, 60}}};
+  const auto found = units.find(unit);
+  if (found == units.end() || terms[interval].op != Op::subtract || !terms.type(terms[interval].args[0]).is_time())
+    return unsupported(fmt::format("the part {} of this interval (divide its epoch)", quoted_text(unit)));
+  const auto [length_us, period] = found->second;
+  return terms.arithmetic('%', TH_TRY(whole(terms, interval, length_us)), TH_TRY(terms.integer(period)));
+}
+
+Result<TermId> derived_part(Terms& terms, const std::string& unit, TermId time) {
+  if (unit == "decade") return whole(terms, TH_TRY(part(terms, TimePart::year, time)), 10);
+  if (unit == "isoyear") {
+    const TermId monday = TH_TRY(bucket(terms, {kInterval, 7 * kDayUs}, time, {Kind::date}));
+    return part(terms, TimePart::year, TH_TRY(terms.arithmetic('+', monday, TH_TRY(terms.integer(3)))));
+  }
+  if (unit != "millisecond" && unit != "microsecond") return unsupported("the unit " + quoted_text(unit));
+  const TermId minute = TH_TRY(bucket(terms, {kInterval, 60 * kSecondUs}, time, kTime));
+  return whole(terms, TH_TRY(terms.arithmetic('-', time, minute)), unit == "millisecond" ? 1000 : 1);
+}
+
+Result<TermId> extract(const Invocation& call) {
+  Terms& terms = call.terms;
+  const std::string written =
+      call.args.size() == 1 ? call.name : TH_TRY(text_at(terms, call.args[0], "the unit of " + call.name));
+  std::string unit(absl::StripSuffix(absl::AsciiStrToLower(written), "s"));
+  if (unit == "dayofweek" || unit == "dayofyear") unit = unit == "dayofweek" ? "dow" : "doy";
+  const bool is_interval = terms.type(call.args.back()) == kInterval;
+  const TermId time = is_interval ? call.args.back() : TH_TRY(terms.time(call.args.back(), "extract"));
+  if (unit == "epoch") return terms.retype(time, kSeconds);
+  if (is_interval) return part_of_interval(terms, unit, time);
+  // In the order of TimePart.
+  constexpr std::array<std::string_view, 11> kParts{"second", "minute", "hour",  "day",     "dow", "isodow",
+                                                    "doy",    "week",   "month", "quarter", "year"};
+  const auto* const found = std::ranges::find(kParts, unit);
+  if (found == kParts.end()) return derived_part(terms, unit, time);
+  return part(terms, static_cast<TimePart>(found - kParts.begin()), time);
+}
+
+// The number of its period, counted from some other.
+Result<TermId> period_of(Terms& terms, const Constant& width, TermId time) {
+  const TermId start = TH_TRY(bucket(terms, width, time, kTime, /*origin_us=*/0));
+  if (width.months == 0) return whole(terms, start, width.value.value_or(1));
+  const TermId years =
+      TH_TRY(terms.arithmetic('*', TH_TRY(part(terms, TimePart::year, start)), TH_TRY(terms.integer(12))));
+  const TermId months = TH_TRY(terms.arithmetic('+', years, TH_TRY(part(terms, TimePart::month, start))));
+  return whole(terms, TH_TRY(terms.arithmetic('-', months, TH_TRY(terms.integer(1)))), width.months);
+}
+
+// How often a period begins between two times. Weeks are those days, divided by seven.
+Result<TermId> date_diff(const Invocation& call) {
+  Terms& terms = call.terms;
+  Constant width = TH_TRY(unit_at(call));
+  const bool is_week = width.value == 7 * kDayUs;
+  if (is_week) width.value = kDayUs;
+  const TermId first = TH_TRY(period_of(terms, width, TH_TRY(terms.time(call.args[1], call.name))));
+  const TermId last = TH_TRY(period_of(terms, width, TH_TRY(terms.time(call.args[2], call.name))));
+  const TermId periods = TH_TRY(terms.arithmetic('-', last, first));
+  return is_week ? whole(terms, periods, 7) : periods;
+}
+
+Result<TermId> to_timestamp(const Invocation& call) {
+  Terms& terms = call.terms;
+  if (call.args.size() == 2) return unsupported("to_timestamp with a pattern");
+  const TermId seconds = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.number(call.args[0], call.name))));
+  return terms.retype(TH_TRY(terms.to_exact(seconds, kSeconds.scale)), kTime);
+}
+
+// Neighbouring rows mostly have one bucket, whose text is then made once.
+Result<TermId> format(const Invocation& call) {
+  Terms& terms = call.terms;
+  if (terms.type(call.args[0]).is_number()) return unsupported(call.name + " of a number");
+  const std::string pattern = call.args.size() == 2    ? TH_TRY(text_at(terms, call.args[1], "a pattern"))
+                              : call.name == "dayname" ? "%A"
+                                                       : "%B";
+  TimeFormat read = TH_TRY(call.name == "to_char" ? read_to_char_format(pattern) : read_strftime_format(pattern));
+  const TermId start =
+      TH_TRY(bucket(terms, {kInterval, read.unit_us}, TH_TRY(terms.time(call.args[0], call.name)), kTime));
+  return terms.call(Function::format_time, {start}, call.name,
+                    {.list = std::move(read.fields), .texts = std::move(read.texts)});
+}
+
+Result<TermId> now(const Invocation& call) { return call.terms.constant({kTime, call.now_us}); }
+
+Result<TermId> today(const Invocation& call) { return date_of(call.terms, TH_TRY(now(call))); }
+
+template <Function Direction>
+Result<TermId> convert_zone(const Invocation& call) {
+  return in_zone(call.terms, Direction, call.args[0], call.args[1]);
+}
+
+constexpr std::array kBuiltins{
+    Builtin{"now current_timestamp localtimestamp", 0, 0, now},
+    Builtin{"current_date today", 0, 0, today},
+    Builtin{"date", 1, 1, [](const Invocation& call) { return date_of(call.terms, call.args[0]); }},
+    Builtin{"make_date", 3, 3, plain_call<Function::make_date>},
+    Builtin{"to_timestamp", 1, 2, to_timestamp},
+    Builtin{"date_trunc", 2, 3, date_trunc},
+    Builtin{"time_bucket date_bin", 2, 3, time_bucket},
+    Builtin{"extract date_part", 2, 2, extract},
+    Builtin{"year quarter month week day hour minute second epoch isodow isoyear dayofweek dayofyear", 1, 1, extract},
+    Builtin{"date_diff datediff", 3, 3, date_diff},
+    Builtin{"to_char strftime", 2, 2, format},
+    Builtin{"dayname monthname", 1, 1, format},
+    // The two meanings of AT TIME ZONE.
+    Builtin{"to_local_time", 2, 2, convert_zone<Function::to_local>},
+    Builtin{"from_local_time", 2, 2, convert_zone<Function::from_local>},
+};
+
+}  // namespace
+
+std::span<const Builtin> time_functions() { return kBuiltins; }
+
+Result<TermId> date_of(Terms& terms, TermId time) {
+  time = TH_TRY(terms.reread(time, Kind::date));
+  return bucket(terms, {kInterval, kDayUs}, TH_TRY(terms.time(time, "a cast to a date")), {Kind::date});
+}
+
+}  // namespace th::query

@@ -1,0 +1,280 @@
+#include "query/run/calls.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/time/civil_time.h>
+#include <re2/re2.h>
+#include <xxhash.h>
+
+#include "ingest/formats/bad_input.h"
+#include "ingest/formats/cell_text.h"
+#include "query/plan/constant.h"
+#include "query/run/buckets.h"
+#include "query/run/calendar.h"
+#include "query/run/folds.h"
+#include "query/run/strings.h"
+#include "query/run/time_text.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+using enum Function;
+
+// In the order of Function.
+constexpr std::array<std::string_view, std::to_underlying(repeat) + 1> kSignatures{
+    // Of times.
+    "tt", "tt", "tit", "iiid", "ts",
+    // Of any type.
+    "ns", "sn", "nni", "*ii", "nin",
+    // Of floats.
+    "ssif", "ff", "fi", "ff", "ff", "ff", "ff", "ff", "ff", "fff",
+    // Of strings.
+    "si", "si", "ssi", "ssb", "ssb", "sb", "ss", "ss", "ss", "ss", "ss", "sss", "siis", "sis", "sis", "sss", "sss",
+    "ssis", "ssss", "siss", "siss", "sis"};
+
+// Bounds the time that one byte of a string takes.
+constexpr int kMostExpressionSteps = 1000;
+
+bool has_expression(Function function) { return function >= matches && function <= regexp_replace; }
+
+std::unique_ptr<const re2::RE2> compile(const std::string& expression) {
+  re2::RE2::Options options;
+  options.set_log_errors(false);
+  options.set_max_mem(256_KiB);
+  return std::make_unique<const re2::RE2>(expression, options);
+}
+
+bool is_of_letter(Type type, char letter) {
+  if (letter == 't') return type.is_time();
+  if (letter == '*' || letter == 'n') return letter == '*' || type.kind != Kind::text;
+  return type == type_of_letter(letter);
+}
+
+// Of characters, months or days. Beyond this, all mean the same or nothing.
+std::int64_t count_of(const Call::Argument& argument) {
+  return static_cast<std::int64_t>(std::clamp<Int128>(argument.cell, INT32_MIN, INT32_MAX));
+}
+
+std::optional<Int128> date_of(std::int64_t year, std::int64_t month, std::int64_t day) {
+  const absl::CivilDay date(year, month, day);
+  if (date.year() != year || date.month() != month || date.day() != day) return std::nullopt;
+  return Int128{date - absl::CivilDay(1970)} * kDayUs;
+}
+
+void append_float(std::string& out, double number) {
+  const std::size_t start = out.size();
+  fmt::format_to(std::back_inserter(out), "{}", number);
+  if (out.find_first_of(".en", start) == std::string::npos) out += ".0";
+}
+
+void append_as_text(std::string& out, Int128 cell, Type type) {
+  if (type.is_float()) return append_float(out, real_of(cell));
+  if (type.kind == Kind::date) return append_date(out, static_cast<std::int64_t>(cell));
+  if (type.kind == Kind::time) return append_date_and_time(out, static_cast<std::int64_t>(cell));
+  if (type.kind == Kind::interval) return append_interval(out, cell);
+  if (type.kind == Kind::boolean) return void(out += cell != 0 ? "true" : "false");
+  append_decimal(out, cell, type.scale);
+}
+
+std::optional<Int128> read_text(std::string_view text, Type type) {
+  const Result<Constant> read = read_as({{Kind::text}, 0, std::string(trimmed(text))}, type.kind);
+  if (!read || read->type.kind != type.kind || read->months != 0) return std::nullopt;
+  const Int128 value = read->value.value_or(0);
+  const Int128 unit = power_of_ten(std::abs(read->type.scale - type.scale));
+  if (read->type.scale > type.scale) return (value + (value < 0 ? -unit : unit) / 2) / unit;
+  return std::max(value, -value) < kUnbounded / unit ? std::optional(value * unit) : std::nullopt;
+}
+
+std::int64_t hash_of(const Call::Argument& value, Type type, Int128 seed) {
+  const Int128 cell = comparable(value.cell, type);
+  const auto narrow_seed = static_cast<std::uint64_t>(seed);
+  return static_cast<std::int64_t>(type.kind == Kind::text
+                                       ? XXH3_64bits_withSeed(value.text.data(), value.text.size(), narrow_seed)
+                                       : XXH3_64bits_withSeed(&cell, sizeof cell, narrow_seed));
+}
+
+// The square of a smaller float has bits that no float holds.
+std::optional<double> rest_of_square(double x) {
+  constexpr double kLeast = 0x1p-480;
+  if (x != 0 && (std::fabs(x) < kLeast || !std::isfinite(x * x))) return std::nullopt;
+  const double square = x * x;
+  return std::fma(x, x, -square);
+}
+
+std::optional<double> of_float(Function function, double x, double y) {
+  if ((function == sqrt && x < 0) || (function >= ln && function <= log2 && x <= 0)) return std::nullopt;
+  switch (function) {
+    case square_rest:
+      return rest_of_square(x);
+    case sqrt:
+      return std::sqrt(x);
+    case cbrt:
+      return std::cbrt(x);
+    case exp:
+      return std::exp(x);
+    case ln:
+      return std::log(x);
+    case log10:
+      return std::log10(x);
+    case log2:
+      return std::log2(x);
+    default:
+      return std::pow(x, y);
+  }
+}
+
+std::string_view part_of_text(Function function, const Call::Arguments& args) {
+  const auto& [first, second, third] = args;
+  switch (function) {
+    case substring:
+      return strings::substring(first.text, count_of(second), count_of(third));
+    case left:
+      return strings::left(first.text, count_of(second));
+    case right:
+      return strings::right(first.text, count_of(second));
+    case ltrim:
+      return strings::trim_start(first.text, second.text);
+    case rtrim:
+      return strings::trim_end(first.text, second.text);
+    default:
+      return strings::split_part(first.text, second.text, count_of(third));
+  }
+}
+
+bool append_padded(std::string& out, Function function, const Call::Arguments& args) {
+  const std::int64_t count = std::max<std::int64_t>(count_of(args[1]), 0);
+  const std::string_view text = strings::left(args[0].text, count);
+  if (function == rpad) out += text;
+  const bool fits = strings::append_cycle(out, args[2].text, count - strings::length(text));
+  if (function == lpad) out += text;
+  return fits;
+}
+
+bool append_text(std::string& out, Function function, const Call::Arguments& args) {
+  const auto& [first, second, third] = args;
+  if (function == replace) return strings::append_replaced(out, first.text, second.text, third.text);
+  if (function == repeat) return strings::append_cycle(out, first.text, strings::length(first.text) * count_of(second));
+  if (function == lpad || function == rpad) return append_padded(out, function, args);
+  if (function == split_part && second.text.empty()) return false;
+  if (function == upper) strings::append_upper(out, first.text);
+  if (function == lower) strings::append_lower(out, first.text);
+  if (function == reverse) strings::append_reversed(out, first.text);
+  if (function == concat) out.append(first.text).append(second.text);
+  if (function >= substring) out += part_of_text(function, args);
+  return true;
+}
+
+}  // namespace
+
+std::string_view signature_of(Function function) { return kSignatures.at(std::to_underlying(function)); }
+
+std::optional<Type> type_of_letter(char letter) {
+  // In the order of Kind.
+  const std::size_t place = std::string_view("ifbstd").find(letter);
+  return place != std::string_view::npos ? std::optional(Type{static_cast<Kind>(place)}) : std::nullopt;
+}
+
+bool is_sound_call(const Term& term, std::span<const Type> args) {
+  if (term.low.value() < 0 || term.low.value() >= kSignatures.size()) return false;
+  const auto function = static_cast<Function>(term.low.low);
+  const std::string_view letters = signature_of(function);
+  if (!std::ranges::equal(args, letters.substr(0, letters.size() - 1), is_of_letter) ||
+      !is_of_letter(term.type, letters.back()) || term.type.kind == Kind::quotient)
+    return false;
+  if (function == format_time) return is_sound_format(term.list, term.texts);
+  return !has_expression(function) || (term.texts.size() == 2 && check_expression(term));
+}
+
+Result<> check_expression(const Term& term) {
+  if (!has_expression(static_cast<Function>(term.low.low))) return {};
+  const auto expression = compile(term.texts[0]);
+  std::string fault = expression->error();
+  if (expression->ok() && expression->ProgramSize() > kMostExpressionSteps) fault = "it is too long";
+  if (term.texts[0].contains("\\C")) fault = "\\C would split a character";
+  if (fault.empty() && expression->CheckRewriteString(term.texts[1], &fault)) return {};
+  return bad_sql("the regular expression {} cannot be used: {}", quoted_text(term.texts[0]), quoted_text(fault));
+}
+
+Call::Call(const Term& term, Type first)
+    : term_(term),
+      function_(static_cast<Function>(term.low.low)),
+      first_(first),
+      zone_(term.list, function_ == to_local ? ZoneConverter::From::utc : ZoneConverter::From::local),
+      expression_(has_expression(function_) ? compile(term.texts[0]) : nullptr) {}
+
+Call::~Call() = default;
+
+std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) {
+  if (function_ < to_text) return of_times(args, out);
+  if (function_ < variance) return of_any(args, out);
+  if (function_ < length) return of_floats(args);
+  if (function_ <= matches) return measure(args[0].text, args[1].text);
+  const bool fits = expression_ ? append_matched(out, args[0].text) : append_text(out, function_, args);
+  return fits ? std::optional<Int128>(0) : std::nullopt;
+}
+
+std::uint64_t Call::cost(const Arguments& args) const {
+  constexpr std::uint64_t kUnitsOfACall = 20;
+  const std::uint64_t of_a_byte = expression_ ? expression_->ProgramSize() : args[1].text.size() + 1;
+  return kUnitsOfACall * (1 + term_.texts.size()) + args[0].text.size() * of_a_byte;
+}
+
+std::optional<Int128> Call::of_times(const Arguments& args, std::string& out) {
+  const auto time_us = static_cast<std::int64_t>(args[0].cell);
+  if (function_ <= from_local) return zone_(time_us);
+  if (function_ == Function::add_months) return query::add_months(time_us, count_of(args[1]));
+  if (function_ == make_date) return date_of(count_of(args[0]), count_of(args[1]), count_of(args[2]));
+  append_formatted(out, time_us, term_.list, term_.texts);
+  return 0;
+}
+
+std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) const {
+  const Int128 cell = comparable(args[0].cell, first_);
+  if (function_ == from_text) return read_text(args[0].text, term_.type);
+  if (function_ == whole_quotient) return args[1].cell != 0 ? std::optional(cell / args[1].cell) : std::nullopt;
+  if (function_ == hash) return hash_of(args[0], first_, args[1].cell);
+  if (function_ == bucket) {
+    if (cell != static_cast<std::int64_t>(cell)) return std::nullopt;
+    const Buckets buckets(term_.list, first_);
+    return buckets.of(static_cast<std::int64_t>(args[1].cell), static_cast<std::int64_t>(cell)).least;
+  }
+  append_as_text(out, cell, first_);
+  if (term_.high.low == 1) out += "+00";
+  return 0;
+}
+
+std::optional<Int128> Call::of_floats(const Arguments& args) const {
+  if (function_ == round_even) {
+    const double whole = std::nearbyint(real_of(args[0].cell));
+    return whole >= -0x1p63 && whole < 0x1p63 ? std::optional<Int128>(static_cast<std::int64_t>(whole)) : std::nullopt;
+  }
+  const std::optional<double> result = function_ == variance
+                                           ? variance_of(args[0].text, args[1].text, args[2].cell, term_.high.low == 1)
+                                           : of_float(function_, real_of(args[0].cell), real_of(args[1].cell));
+  return result.transform(cell_of);
+}
+
+Int128 Call::measure(std::string_view text, std::string_view other) const {
+  if (function_ == length) return strings::length(text);
+  if (function_ == octet_length) return text.size();
+  if (function_ == strpos) return strings::place_of(text, other);
+  if (function_ == matches) return re2::RE2::PartialMatch(text, *expression_) ? 1 : 0;
+  return (function_ == starts_with ? text.starts_with(other) : text.ends_with(other)) ? 1 : 0;
+}
+
+bool Call::append_matched(std::string& out, std::string_view text) const {
+  const std::string& by = term_.texts[1];
+  std::string result(function_ == regexp_replace ? text : "");
+  if (function_ == regexp_extract) {
+    re2::RE2::Extract(text, *expression_, by, &result);
+  } else if (term_.high.low == 1) {
+    re2::RE2::GlobalReplace(&result, *expression_, by);
+  } else {
+    re2::RE2::Replace(&result, *expression_, by);
+  }
+  if (result.size() > abi::kMaxStringBytes) return false;
+  out += result;
+  return true;
+}
+
+}  // namespace th::query

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "query/run/zones.h"
+
+namespace re2 {
+class RE2;
+}
+
+namespace th::query {
+
+// What an Op::call computes. Plans name them by number.
+enum class Function : std::uint8_t {
+  // Of times.
+  to_local,  // By the Transitions in `list`.
+  from_local,
+  add_months,
+  make_date,
+  format_time,  // By the TimeFormat in `list` and `texts`.
+  // Of any type.
+  to_text,         // With `high` 1, a time ends with +00.
+  from_text,       // To the term's type.
+  whole_quotient,  // Of two cells, towards zero.
+  hash,            // Of a cell, with a seed.
+  bucket,          // The least value of a cell's bucket in a group. `list` has the Buckets.
+  // Of floats.
+  variance,     // From spelled sums of values and of squares, and their count. `high` is 1 for a sample.
+  square_rest,  // What rounding takes from the square.
+  round_even,   // To an integer.
+  sqrt,
+  cbrt,
+  exp,
+  ln,
+  log10,
+  log2,
+  power,
+  // Of strings.
+  length,
+  octet_length,
+  strpos,
+  starts_with,
+  ends_with,
+  matches,  // These three have a regular expression as their first text.
+  regexp_extract,
+  regexp_replace,  // By its second text. With `high` 1, every match.
+  upper,
+  lower,
+  reverse,
+  concat,
+  substring,
+  left,
+  right,
+  ltrim,
+  rtrim,
+  split_part,
+  replace,
+  lpad,
+  rpad,
+  repeat,
+};
+
+// A letter for each argument, and last one for the result: `s` is a string, `i` an integer, `f` a float, `b` a boolean,
+// `t` a time, `d` a date, `*` any type, and `n` any but a string.
+std::string_view signature_of(Function function);
+// Nothing for the last two.
+std::optional<Type> type_of_letter(char letter);
+
+inline bool is_call(const Term& term, Function function) {
+  return term.op == Op::call && term.low.low == std::to_underlying(function);
+}
+
+// Whether a Call can take the term, which may come from a peer.
+bool is_sound_call(const Term& term, std::span<const Type> args);
+// Names what is wrong with the regular expression of a call, if it has one.
+Result<> check_expression(const Term& term);
+
+// Computes one Op::call, a value at a time. One thread.
+class Call {
+ public:
+  struct Argument {
+    Int128 cell = 0;
+    std::string_view text;
+  };
+  using Arguments = std::array<Argument, 3>;
+
+  // The term outlives it. `first` is the type of its first argument.
+  Call(const Term& term, Type first);
+  ~Call();
+
+  // A string is appended to `out`, and gives zero. Nothing if the function cannot take these values.
+  std::optional<Int128> operator()(const Arguments& args, std::string& out);
+  // At most, in a Meter's units.
+  std::uint64_t cost(const Arguments& args) const;
+
+ private:
+  std::optional<Int128> of_times(const Arguments& args, std::string& out);
+  std::optional<Int128> of_any(const Arguments& args, std::string& out) const;
+  std::optional<Int128> of_floats(const Arguments& args) const;
+  Int128 measure(std::string_view text, std::string_view other) const;
+  bool append_matched(std::string& out, std::string_view text) const;
+
+  const Term& term_;
+  const Function function_;
+  const Type first_;
+  ZoneConverter zone_;
+  std::unique_ptr<const re2::RE2> expression_;
+};
+
+}  // namespace th::query

@@ -1,0 +1,97 @@
+"""Aggregates whose values do not fit what a plan may send, and the statements that first met the other limits."""
+
+import json
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from conftest import StartCluster
+from harness import Cluster
+from small_tables import create_with
+from sql_questions import Twins, ask
+
+CAPS = {"default_budget.call_bytes": "128KiB"}
+
+
+def twins_with_many_values(cluster: Cluster) -> Twins:
+    twins = Twins(cluster, "unused", 1, rows=1)
+    draw = random.Random(1)
+    columns = {
+        "k": ("int64", "bigint", False),
+        "id": ("int64", "bigint", False),
+        "shop": ("string", "varchar", True),
+        "session": ("string", "varchar", True),
+        "cents": ("int64", "bigint", True),
+        "rate": ("float64", "double", True),
+    }
+    rows = [
+        {
+            "k": number % 50,
+            "id": number,
+            "shop": draw.choice(["a", "b", None]),
+            "session": f"{draw.randrange(40_000) * 7919:020}" if number % 9 else None,
+            "cents": int(draw.gauss(0, 1) * 10 ** draw.choice([2, 6, 12])) if number % 3 else None,
+            "rate": draw.lognormvariate(0, 3),
+        }
+        for number in range(30_000)
+    ]
+    table = create_with(cluster, **{name: kind for name, (kind, _, null) in columns.items() if null})
+    cluster.insert(table, rows)
+    twins.copy(table, columns, rows)
+    twins.table = table
+    return twins
+
+
+def test_they_are_exact_though_their_values_cannot_all_travel(start_cluster: StartCluster) -> None:
+    twins = twins_with_many_values(start_cluster(partitions=3, limits=CAPS))
+    for column in ("session", "cents", "rate"):
+        assert ask(twins.cluster, f"select distinct {column} from {twins.table}").json()["code"] == "budget"
+    for items in (
+        "min(session), max(session), count(*)",
+        "count(distinct session), sum(distinct cents), count(distinct k), max(session), sum(cents)",
+        "median(cents)::float8, percentile_disc(0.99) within group (order by cents), count(*)",
+        "percentile_cont(0.001) within group (order by rate)",
+        "median(k)::float8, stddev(rate)",
+    ):
+        assert twins.compare(f"select {items} from {twins.table}") == "rows"
+        assert twins.compare(f"select shop, {items} from {twins.table} group by 1 order by 1") == "rows"
+    for rest in ("desc, id limit 5", ", id limit 5 offset 2"):
+        assert twins.compare(f"select id, sum(cents) from {twins.table} group by 1 order by 2 {rest}") == "rows"
+
+
+def test_aggregates_of_several_rounds_are_of_one_snapshot_under_writes(start_cluster: StartCluster) -> None:
+    """The values are 0, 1000, 2000 and so on, so the count of rows says what the others must be."""
+    cluster = start_cluster(partitions=3, limits=CAPS)
+    table, done = create_with(cluster, v="int64"), threading.Event()
+
+    def add(first: int, count: int) -> None:
+        cluster.insert(table, [{"k": 1, "id": number, "v": 1000 * number} for number in range(first, first + count)])
+
+    def write() -> None:
+        for first in range(30_000, 60_000, 20):
+            if not done.is_set():
+                add(first, 20)
+
+    add(0, 30_000)
+    with ThreadPoolExecutor() as pool:
+        writing, counts = pool.submit(write), set()
+        try:
+            for _ in range(10):
+                count, median = ask(cluster, f"select count(*), median(v) from {table}").ok()["rows"][0].values()
+                assert median == 500 * (count - 1)
+                counts.add(count)
+                body = ask(cluster, f"select count(*), count(distinct v) from {table}").json()
+                assert len(set(body["rows"][0].values())) == 1 if "rows" in body else "have changed" in body["detail"]
+        finally:
+            done.set()
+        writing.result()
+    assert len(counts) > 1
+
+
+def test_names_and_lists_as_people_write_them(cluster: Cluster) -> None:
+    table = create_with(cluster, user="string")
+    cluster.insert(table, [{"k": 1, "id": number, "user": f"u{number % 3}"} for number in range(9)])
+    ids = ", ".join(map(str, range(0, 4000, 2)))
+    sql = f"--daily count\nselect count(distinct user) as Users, count(cast(id AS INT)) as int from {table}"
+    printed = cluster.cli("query", f"{sql} where id in ( -- from the desk\n{ids}, null)").stdout
+    assert json.loads(printed)["rows"] == [{"Users": 3, "int": 5}]
