@@ -11,8 +11,9 @@ namespace {
 constexpr int kMostRounds = 16;
 // A round is meant to send one pair of a group and a bucket for so many bytes of its cap.
 constexpr std::uint64_t kBytesOfABucket = 400;
-// A split into fewer is not worth a round. Most groups are then small, and send their values.
 constexpr std::int64_t kLeastPieces = 4;
+// With more, most groups are small, and send their values.
+constexpr std::size_t kMostSegments = 16'000;
 
 // Buckets this many ranks from a percentile are split too, so that writes seldom move it out of them.
 Int128 margin_of(Int128 rows) { return std::min<Int128>(rows / 256, 64 + rows / 100'000); }
@@ -115,8 +116,7 @@ class Search {
 
   void split(std::vector<Counted>& counted, std::int64_t wanted) {
     const auto is_to_split = [](const Counted& each) { return each.is_near && each.bucket.ignored_bits != 0; };
-    const std::int64_t share = wanted / std::ranges::count_if(counted, is_to_split);
-    sends_values_ = share < kLeastPieces;
+    const std::int64_t share = std::max(wanted / std::ranges::count_if(counted, is_to_split), kLeastPieces);
     const auto finer_bits = [&](const Counted& each) -> std::int64_t {
       if (each.rows <= share) return 0;
       if (each.bucket.ignored_bits == Buckets::kWholeSegment) return Buckets::kUsual;
@@ -129,6 +129,7 @@ class Search {
       if (segments_.empty() || segments_.end()[-3] != each.group || segments_.back() != bits)
         segments_.insert(segments_.end(), {each.group, each.bucket.least, bits});
     }
+    sends_values_ = segments_.size() / 3 > kMostSegments;
   }
 
   TermId value_;
