@@ -265,6 +265,13 @@ void Admission::stop_counting(Call& call) {
   call.lane.window.advance(env_.loop.now());
 }
 
+// How long calls like this one should wait from now on. Those whose work takes most of their time can wait little.
+Duration Admission::aim_of(const Call& call) const {
+  const Duration spare = std::max<Duration>(call.deadline - call.arrived - call.kind.work, 0us);
+  const double patience = is_overloaded(call.lane, call.principal) ? kTargetInAnOverload : 1;
+  return scaled(std::clamp(spare / 3, call.claim.target / 4, call.claim.target), patience);
+}
+
 void Admission::end(Call& call, const Ending& ending) {
   const Instant now = env_.loop.now();
   const Duration took = now - call.started;
@@ -280,8 +287,7 @@ void Admission::end(Call& call, const Ending& ending) {
   }
   call.lane.line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
   learn(kind, ending);
-  const double patience = is_overloaded(call.lane, call.principal) ? kTargetInAnOverload : 1;
-  window.finish({call.claim.cost, scaled(call.claim.target, patience)}, took, ending.work, kind.cost);
+  window.finish({call.claim.cost, aim_of(call)}, took, ending.work, kind.cost);
   set_quick(call.lane, kind, 2 * took < call.claim.target);
   kind.finished_at = now;
   if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {

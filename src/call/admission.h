@@ -136,6 +136,7 @@ class Admission {
   void move_past_line(Kind& kind);
   bool shed_one();
   void stop_counting(Call& call);
+  Duration aim_of(const Call& call) const;
   void end(Call& call, const Ending& ending);
   static void learn(Kind& kind, const Ending& ending);
   static void set_quick(Lane& lane, Kind& kind, bool is_quick);

@@ -399,6 +399,15 @@ TEST_P(AdmissionTest, FiftyPrincipalsWithExpensiveCallsKeepTheGoodputAndLeaveAMo
   EXPECT_GT(on_time, 0.95 * 10 * 20);
 }
 
+TEST_P(AdmissionTest, CallsThatTakeHalfOfTheirDeadlineKeepTheGoodput) {
+  const Source slow{kAnn, 1, static_cast<int>(0.4 * capacity_)};
+  offer(25, 20s, slow);
+  world_.run_for(5s);
+  tallies_.clear();
+  world_.run_for(15s);
+  EXPECT_GT(tallies_[slow].on_time, 0.8 * 15s / (400ms + round_trip_)) << "they run one at a time";
+}
+
 TEST_P(AdmissionTest, PrincipalsGetEqualSharesOfCpuWhateverTheirCallsCostAndHoweverManyRoutesTheyUse) {
   const Source heavy{PrincipalId(2), 0, 20};
   offer(capacity_ / 10, 6s, heavy);

@@ -32,6 +32,12 @@ bool Window::fits_burst(const Load& load, double part) const {
   return static_cast<double>(load.calls) < part * kBurstCalls && load.cost < part * target_;
 }
 
+// Half of the next call must fit, if it is like those that run. One expensive call too many would be late.
+bool Window::has_room() const {
+  const Duration half_a_call = running_.cost / std::max<std::int64_t>(2 * running_.calls, 1);
+  return running_.cost + half_a_call < size_for(places_) || fits_burst(running_, trust_);
+}
+
 Duration Window::starts_in(Duration time) const {
   return scaled(size(), time * 1.0 / std::clamp<Duration>(wait_, 1us, target_));
 }
@@ -42,9 +48,11 @@ void Window::finish(const Claim& claim, Duration took, Duration work, Duration c
   work = std::min(work, took);
   const Duration when_full = claim.target + work;
   // Calls that start together end together, however long they took. With whole places the batch would never shrink.
-  const Duration place = took > when_full ? scaled(cost, when_full * 1.0 / took) : cost;
+  // Long calls are so few that one place more or less matters, so theirs are larger and last only as long as they took.
+  const bool goes_by_time = took > when_full || 2 * work > target_;
   note_wait(claim, took - work);
-  end(claim, place, when_full);
+  if (!goes_by_time) return end(claim, cost, when_full);
+  end(claim, scaled(cost, when_full * 1.0 / took), std::min(took, when_full));
 }
 
 void Window::time_out(const Claim& claim, Duration took) {

@@ -54,7 +54,7 @@ class Window {
   Duration size() const { return std::max(size_for(places_), scaled(target_, trust_)); }
   // The same, or what it was before a stall.
   Duration usual_size() const { return std::max({size(), peak_, last_peak_}); }
-  bool has_room() const { return running_.cost < size_for(places_) || fits_burst(running_, trust_); }
+  bool has_room() const;
   // Whether this load is small enough to run beside a window that other calls have filled.
   bool has_room_beside(const Load& load) const { return 2 * load.cost < places_ || fits_burst(load, kBurstBeside); }
   // How much work a full window starts in this time.

@@ -43,14 +43,15 @@ class WindowTest : public testing::Test {
 
 TEST_F(WindowTest, HasAPlaceForEachCallThatEndedWithinTheTargetAndItsOwnWork) {
   run(2s, 50ms, 25ms);
-  EXPECT_EQ(room(), 225 + 15 + 1);
+  EXPECT_EQ(room(), 225 + 15);
   run(2s, 750ms, 700ms);
-  EXPECT_EQ(room(), 900 + 30 + 1);
+  EXPECT_EQ(room(), 900 + 30);
 }
 
 TEST_F(WindowTest, HasRoomForFewerCallsThatCostMore) {
   run(2s, 50ms, 25ms);
   EXPECT_EQ(room(50ms), 5);
+  EXPECT_EQ(room(200ms), 1);
 }
 
 // One queue serves a call a millisecond, and callers never run out.
@@ -83,7 +84,7 @@ TEST_F(WindowTest, ExpectsNoWaitAfterAStallThoughItsCallsTookLong) {
   run(2s, 200ms);
   Window full = window_;
   while (full.has_room()) full.start(claim_);
-  EXPECT_EQ(full.likely_wait(kTarget), kTarget);
+  EXPECT_GT(full.likely_wait(kTarget), 0.99 * kTarget);
   window_.advance(now_ += 600ms);
   run(10ms, 600ms);
   for (int call = 0; call < 10; ++call) window_.start(claim_);
@@ -102,7 +103,7 @@ TEST_F(WindowTest, ClosesToOneCallWhenAllTimeOutAndOpensOnceTrusted) {
 
 TEST_F(WindowTest, CallsThatSayNothingOfTheLoadAddOnlyTheRoomThatTheyTake) {
   each_millisecond(1s, [&] { window_.give_back(claim_, 100ms); });
-  EXPECT_EQ(room(), 100 + 10 + 1);
+  EXPECT_EQ(room(), 100 + 10);
 }
 
 }  // namespace
