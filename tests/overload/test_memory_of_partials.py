@@ -98,3 +98,16 @@ def test_windows_need_room_for_their_common_keys_only_once(start_cluster: StartC
     leaders = cluster.retrying("POST", "/services/app/growth", {"least": 0}, headers=PATIENT).ok()
     assert leaders == [f"{n:0100}" for n in range(999, 989, -1)]
     assert cluster.peak_mib(1) <= MEMORY_MIB
+
+
+def test_a_top_whose_own_tallies_overflow_their_store_is_refused_for_good(start_cluster: StartCluster) -> None:
+    """The cap on keys has the host take its partitions in several orders, each of which keeps a tally."""
+    limits = {"kept_tally_bytes": "2MiB", "default_budget.keys": 30_000, "budget_ceiling.keys": 30_000}
+    cluster = start_cluster(nodes=1, replicas=1, partitions=24, limits=limits)
+    columns = [{"name": "at", "type": "int64"}, {"name": "device", "type": "string"}]
+    cluster.create_table("sales", {"columns": columns, "partition_by": "at", "primary_key": ["at"]})
+    cluster.insert("sales", ({"at": n, "device": f"{n:0100}"} for n in range(50_000)))
+    query = {"sql": "select device, count(*) as n from sales group by 1 order by n desc, 1 limit 10"}
+    answer = cluster.request("POST", "/v1/query", query, headers=PATIENT)
+    assert (answer.status, answer.json()["reason"]) == (422, "memory")
+    assert "kept_tally_bytes of 2 MiB" in answer.json()["detail"]

@@ -1,6 +1,7 @@
 #include "shard/host/kept_store.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "base/limits.h"
@@ -29,7 +30,8 @@ KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.lo
   });
 }
 
-Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline) {
+Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Origin origin, NodeId owner,
+                               Instant deadline) {
   auto answer = [this, tallies](Bytes question, Done<Bytes> done) {
     MemoryAccount::Lease lease;  // A question may bring a whole table of labels.
     if (Result<> room = lease.adopt(question.size()); !room) return done(std::unexpected(std::move(room).error()));
@@ -38,14 +40,36 @@ Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, NodeI
         [tallies, question = std::move(question), lease = std::move(lease)] { return tallies->answer(question); },
         std::move(done));
   };
-  return keep({tallies->size_bytes(), std::move(answer)}, owner, deadline);
+  return keep({tallies->size_bytes(), std::move(answer), nullptr, std::move(origin)}, owner, deadline);
+}
+
+// A plan may send a host several orders. One call needs at least this much, whichever calls the tallies belong to.
+std::uint64_t KeptStore::bytes_of_whole_job(const Holding& holding) const {
+  std::set<PartitionId> counted(holding.origin.partitions.begin(), holding.origin.partitions.end());
+  if (counted.empty()) return 0;
+  std::uint64_t size_bytes = holding.size_bytes;
+  for (const auto& [id, kept] : kept_) {
+    const auto& [job, partitions] = kept.holding.origin;
+    const auto is_counted = [&](PartitionId partition) { return counted.contains(partition); };
+    if (job != holding.origin.job || partitions.empty() || std::ranges::any_of(partitions, is_counted)) continue;
+    counted.insert(partitions.begin(), partitions.end());
+    size_bytes += kept.holding.size_bytes;
+  }
+  return size_bytes;
 }
 
 Result<KeptId> KeptStore::keep(Holding holding, NodeId owner, Instant deadline) {
   // The last eighth is for the tallies of cheap calls. An empty store takes any, or no retry would ever find room.
   const std::uint64_t most = env_.limits.kept_tally_bytes;
   const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes;
-  if (!kept_.empty() && kept_bytes_ + holding.size_bytes > most - (dear ? most / 8 : 0)) {
+  const std::uint64_t room = most - (dear ? most / 8 : 0);
+  if (!kept_.empty() && kept_bytes_ + holding.size_bytes > room) {
+    if (const std::uint64_t own = bytes_of_whole_job(holding); own > std::max(room, holding.size_bytes)) {
+      return fail(
+          Code::budget, "memory",
+          "the tallies of this top-K take more than node {}'s kept_tally_bytes of {} MiB, which grows with its memory",
+          env_.self, most / 1_MiB);
+    }
     return fail(Code::unavailable, "overloaded", "node {} has no room for more top-K tallies", env_.self);
   }
   MemoryAccount::Lease lease;

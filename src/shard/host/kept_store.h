@@ -13,16 +13,22 @@ namespace th {
 // connection to their owner breaks, which is the node that ordered them. Loop thread only.
 class KeptStore {
  public:
+  // The order that made some tallies. It has no partitions if this node may have more of the job than it usually would.
+  struct Origin {
+    std::uint64_t job = 0;  // Its checksum.
+    std::vector<PartitionId> partitions;
+  };
   // Tallies that are here, or that a relay can reach.
   struct Holding {
     std::uint64_t size_bytes = 0;
     Fn<void(Bytes question, Done<Bytes>)> answer;
     Task on_release;  // May be null.
+    Origin origin;
   };
 
   KeptStore(Env& env, Bus& bus);
 
-  Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, NodeId owner, Instant deadline);
+  Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, Origin origin, NodeId owner, Instant deadline);
   Result<KeptId> keep(Holding holding, NodeId owner, Instant deadline);
   void release(KeptId id);
   void answer(NodeId asker, Question question, Done<Bytes> done);
@@ -36,6 +42,7 @@ class KeptStore {
     MemoryAccount::Lease lease;
   };
 
+  std::uint64_t bytes_of_whole_job(const Holding& holding) const;
   void answer_locally(KeptId id, Bytes question, Done<Bytes> done);
   void answer_slice(NodeId asker, Question question, Done<Bytes> done);
   void fetch(NodeId host, NodeId asker, const FetchSlice& request, Duration patience, Done<Bytes> done);

@@ -17,6 +17,8 @@ namespace {
 // Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
 constexpr Duration kWorthAnIdleWorker = 3ms;
 constexpr Duration kWorthABusyWorker = 25ms;
+// A plan sends a host fewer orders than this, so smaller tallies cannot fill the store by themselves.
+constexpr std::uint64_t kLargeTalliesInAStore = 256;
 
 // Null unless the node has a sound replica.
 std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, GroupId group) {
@@ -53,6 +55,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       bus_(bus),
       replicas_(replicas),
       artifacts_(artifacts),
+      cluster_(cluster),
       meter_(cluster.meter()),
       scheduler_(env, Pool::scan),
       kept_(env, bus),
@@ -183,11 +186,13 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     return reply(accepted.coordinator, std::move(report));
   }
 
-  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
-                     wants_receipt = accepted.job.wants_receipt](OrderRun::Outcome outcome) mutable {
-    complete(report, std::move(outcome), coordinator, deadline, wants_receipt);
-    reply(coordinator, std::move(report), deadline);
-  };
+  auto on_outcome =
+      [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
+       wants_receipt = accepted.job.wants_receipt,
+       job = accepted.order.targets.keys ? 0 : checksum(accepted.order.job)](OrderRun::Outcome outcome) mutable {
+        complete(report, std::move(outcome), coordinator, deadline, wants_receipt, job);
+        reply(coordinator, std::move(report), deadline);
+      };
   const auto withdrawn = withdrawn_.find({accepted.coordinator, accepted.order.id});
   OrderRun::Setup setup{.order = std::move(accepted.order),
                         .job = std::move(accepted.job),
@@ -204,7 +209,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
-                         bool wants_receipt) {
+                         bool wants_receipt, std::uint64_t job) {
   if (outcome.details.size() != report.covered.size()) {
     report.partial = broken_assertion("a host ran as many partitions as it reports");
     return;
@@ -227,9 +232,27 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
 
   report.partial = [&]() -> Result<Bytes> {
     Disclosure disclosure = TH_TRY(std::move(outcome.disclosure));
-    if (disclosure.kept) report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept), coordinator, deadline));
+    if (disclosure.kept) {
+      const bool is_large = disclosure.kept->size_bytes() > env_.limits.kept_tally_bytes / kLargeTalliesInAStore;
+      report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept),
+                                      is_large ? origin_of(report, job) : KeptStore::Origin(), coordinator, deadline));
+    }
     return std::move(disclosure.reply);
   }();
+}
+
+// A failure elsewhere must not put a call over a limit for good.
+KeptStore::Origin ShardHost::origin_of(const Report& report, std::uint64_t job) const {
+  const Catalog& catalog = *cluster_.catalog();
+  const auto is_away = [](const NodeInfo& node) {
+    return node.profile.role == NodeRole::data && node.state != NodeState::active && node.state != NodeState::removed;
+  };
+  if (job == 0 || std::ranges::any_of(catalog.nodes | std::views::values, is_away)) return {};
+  KeptStore::Origin origin{job};
+  for (const Covered& one : report.covered) {
+    if (catalog.prefers(group_of(one.partition), env_.self)) origin.partitions.push_back(one.partition);
+  }
+  return origin.partitions.size() == report.covered.size() ? origin : KeptStore::Origin();
 }
 
 void ShardHost::reply(NodeId coordinator, Report report, Instant deadline) {

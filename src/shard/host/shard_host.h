@@ -60,13 +60,16 @@ class ShardHost {
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
-  void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_receipt);
+  void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_receipt,
+                std::uint64_t job);
+  KeptStore::Origin origin_of(const Report& report, std::uint64_t job) const;
   void reply(NodeId coordinator, Report report, Instant deadline = Instant::max());
 
   Env& env_;
   Bus& bus_;
   Replicas& replicas_;
   Artifacts& artifacts_;
+  Cluster& cluster_;
   LoadMeter& meter_;
   Scheduler scheduler_;
   KeptStore kept_;
