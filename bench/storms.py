@@ -154,7 +154,7 @@ def describe_others(bystander: Report, writer: Report, health: Sequence[bool]) -
     share, writes = sum(in_storm([bystander], "on_time")) / sum(in_storm([bystander], "offered")), writer["writes"]
     return (
         f"another principal had {share:.1%} on time, {sum(health)} of {len(health)} health checks passed, "
-        f"and writes had a p99 of {writes['latency']['p99_ms']:.0f} ms with {writes['refusals']} refusals"
+        f"and writes had a p99 of {writes['latency']['p99_ms']:.0f} ms with {sum(writes['refusals'].values())} refusals"
     )
 
 
