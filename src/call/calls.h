@@ -23,7 +23,8 @@ class Calls {
  public:
   Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordinator& coordinator);
 
-  // Calls `done` by the deadline, or for a held refusal just after it. The caller has checked that the principal may call the service.
+  // Calls `done` by the deadline, or for a held refusal just after it. The caller has checked that the principal may
+  // call the service.
   void call(CallRequest request, Fn<void(CallOutcome)> done);
   // The caller checks that the reader may see it, and only then whether it is a tombstone.
   void read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
