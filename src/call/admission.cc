@@ -145,8 +145,9 @@ bool Admission::is_proven(const Kind& kind) const {
 
 // In an overload there are calls enough that are nearly sure to finish. Otherwise a good chance will do.
 bool Admission::has_time(const Call& call) const {
-  const Duration likely = call.lane.window.likely_wait(call.claim.target) + call.kind.work;
-  const Duration spare = is_overloaded(call.lane, call.principal) ? likely : likely / 4;
+  const Duration wait = call.lane.window.likely_wait(call.claim.target);
+  const Duration likely = wait + call.kind.work;
+  const Duration spare = is_overloaded(call.lane, call.principal) ? wait + call.kind.work / 2 : likely / 4;
   // The calls of its kind may take most of their time, and another must still get its chance.
   return call.deadline - env_.loop.now() > std::min(likely + spare, 3 * call.claim.target);
 }

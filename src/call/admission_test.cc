@@ -401,11 +401,12 @@ TEST_P(AdmissionTest, FiftyPrincipalsWithExpensiveCallsKeepTheGoodputAndLeaveAMo
 
 TEST_P(AdmissionTest, CallsThatTakeHalfOfTheirDeadlineKeepTheGoodput) {
   const Source slow{kAnn, 1, static_cast<int>(0.4 * capacity_)};
-  offer(25, 20s, slow);
-  world_.run_for(5s);
+  // The first calls are let in on a guess, and this queue, unlike a host's, does not drop those that are overdue.
+  offer(25, 30s, slow);
+  world_.run_for(15s);
   tallies_.clear();
   world_.run_for(15s);
-  EXPECT_GT(tallies_[slow].on_time, 0.8 * 15s / (400ms + round_trip_)) << "they run one at a time";
+  EXPECT_GT(tallies_[slow].on_time, 0.9 * 15s / (400ms + round_trip_)) << "they run one at a time";
 }
 
 TEST_P(AdmissionTest, PrincipalsGetEqualSharesOfCpuWhateverTheirCallsCostAndHoweverManyRoutesTheyUse) {
