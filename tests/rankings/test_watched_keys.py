@@ -14,6 +14,7 @@ from harness import RISK_SERVICE, ROOT, Cluster, eventually
 
 START_S = 1_767_225_600
 ROWS, KEYS, K = 120_000, 3000, 5
+LEADER = 0x1234_5678_9ABC_0000  # The first of the keys.
 LIMITS = {
     "stored_sums_percent": 100,
     "block_rows": 2048,
@@ -44,7 +45,7 @@ class Ledger:
         cluster.deploy("risk", RISK_SERVICE)
         self.append(self.draw(ROWS))
 
-    def draw(self, count: int, first_key: int = 0) -> list[Row]:
+    def draw(self, count: int, first_key: int = LEADER) -> list[Row]:
         keys, weights = range(first_key, first_key + KEYS), [1 / (rank + 1) for rank in range(KEYS)]
         pairs = zip(*(self.random.choices(keys, weights, k=count) for _ in range(2)), strict=True)
         return [Row(len(self.rows) + n, *pair, self.random.randrange(-100, 1000)) for n, pair in enumerate(pairs)]
@@ -98,7 +99,7 @@ def test_tops_stay_exact_and_become_cheap_again(start_cluster: StartCluster, rel
         ledger.ask(begin, begin + length)
 
     editions = ledger.total("sums_editions_total")
-    ledger.append(ledger.draw(ROWS // 2, first_key=KEYS))
+    ledger.append(ledger.draw(ROWS // 2, first_key=LEADER + KEYS))
     ledger.ask(0, len(ledger.rows))
     ledger.await_one_round(ROWS + 1000, len(ledger.rows))
     assert ledger.total("sums_editions_total") > editions
@@ -107,3 +108,29 @@ def test_tops_stay_exact_and_become_cheap_again(start_cluster: StartCluster, rel
     # No sample can foretell one payment, so its buckets are opened.
     ledger.append([Row(len(ledger.rows), account=10**6, merchant=10**6, amount=10**8)])
     assert ledger.ask(1000, len(ledger.rows))[1] > 0
+
+
+def test_an_erased_key_leaves_the_stored_lists(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=3, limits=LIMITS | {"slicing_patience": "1s"})
+    ledger = Ledger(cluster)
+    whale = LEADER - 1
+    ledger.append([row._replace(account=whale) for row in ledger.draw(ROWS // 4)])
+
+    def menus() -> list[bytes]:
+        """Calls keep the menu's items wanted."""
+        cluster.retrying("POST", "/services/risk/top-accounts", {"from": stamp(0), "to": stamp(2 * ROWS), "k": K}).ok()
+        return [path.read_bytes() for path in cluster.dir.glob("node-*/menu/menu.derived")]
+
+    def count_holders(account: int) -> int:
+        return sum(account.to_bytes(8, "little") in menu for menu in menus())
+
+    eventually(lambda: count_holders(whale) == 3, "the whale to be watched")
+    cluster.retrying("DELETE", f"/v1/tables/activity/rows?key={whale}").ok()
+    cluster.retrying("POST", "/v1/tables/activity/purge").ok()
+
+    def is_listed_again() -> bool:
+        assert count_holders(whale) == 0
+        return count_holders(LEADER) == 3
+
+    eventually(is_listed_again, "a list without the whale")
+    assert count_holders(whale) == 0

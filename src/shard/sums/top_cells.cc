@@ -35,8 +35,8 @@ void place_texts(const Top& top, const Emitted& emitted, std::span<std::uint32_t
   const auto is_lasting = [&](std::size_t entry) { return codes[entry] < std::ssize(by_code); };
   std::array<std::uint16_t, Emitted::kMostRows> unknown;
   std::size_t count = 0;
-  for (std::uint16_t entry = 0; entry < codes.size(); ++entry) {
-    unknown[count] = entry;
+  for (std::size_t entry = 0; entry < codes.size(); ++entry) {
+    unknown[count] = static_cast<std::uint16_t>(entry);
     slots[entry] = is_lasting(entry) ? by_code[codes[entry]] : kUnknown;
     count += slots[entry] == kUnknown ? 1 : 0;
   }

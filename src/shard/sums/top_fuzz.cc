@@ -61,7 +61,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   weigh_sample(parts[2], layout->tops()[0].list);
 
   const std::vector<TopHost> hosts{{{{0, kRows}}, layout}, {{{1, {{5, 1}}}}, size % 3 == 0 ? nullptr : layout}};
-  const Bytes forecast = with_focus({}, abi::decode<disclosure::Focus>(parts[4]).value_or(disclosure::Focus()));
+  const Bytes forecast = with_focus({}, th::abi::decode<disclosure::Focus>(parts[4]).value_or(disclosure::Focus()));
   for (const std::size_t cell : {0, 2}) {
     const TopCall call = call_top(function, hosts, cell, Limits().default_budget, forecast,
                                   [&](Bytes& reply) { tamper(reply, parts[3]); });

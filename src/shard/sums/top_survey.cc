@@ -48,7 +48,8 @@ class Sampler final : public RowSource, public EmitSink {
     const std::uint64_t wanted = std::min(rows, request_.rows);
     const std::uint64_t runs = wanted == rows ? 1 : (wanted + run_rows - 1) / run_rows;
     const std::uint64_t length = wanted / runs;
-    const auto skipped = static_cast<std::uint64_t>(phase * static_cast<double>(rows / runs - length));
+    const std::uint64_t stride = rows / runs;
+    const auto skipped = static_cast<std::uint64_t>(phase * static_cast<double>(stride - length));
     const double weight = static_cast<double>(rows) / static_cast<double>(runs * length);
     ++survey_.partitions;
     survey_.read_rows += runs * length;
@@ -57,7 +58,7 @@ class Sampler final : public RowSource, public EmitSink {
     auto segment = layout.segments.begin();
     std::uint64_t base = 0;  // Of that segment.
     for (std::uint64_t run = 0; run < runs; ++run) {
-      std::uint64_t next = begin + run * (rows / runs) + skipped;
+      std::uint64_t next = begin + run * stride + skipped;
       for (const std::uint64_t end = next + length; next < end;) {
         while (next >= base + segment->rows) base += (segment++)->rows;
         const auto first = static_cast<std::uint32_t>(next - base);
