@@ -1,0 +1,102 @@
+#include "shard/sums/menu_demand.h"
+
+#include <gmock/gmock.h>
+
+#include "base/codec.h"
+#include "fake/world.h"
+
+namespace th::sums {
+namespace {
+
+using rows::Range;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// A table of a hundred full blocks, each of which covers ten orders.
+class Demanding : public testing::Test {
+ protected:
+  static constexpr Range kYear{0, 999};
+  static constexpr Range kDay{990, 992};
+
+  Demanding() {
+    const ColumnId id(1);
+    auto layout = std::make_shared<rows::Layout>(
+        rows::Shapes().get(TableId(1), {.columns = {{id, "id"}}, .partition_by = id, .primary_key = {id}}),
+        std::vector<rows::Segment>());
+    for (std::int64_t first = 0; first <= kYear.max; first += 10)
+      layout->segments.push_back({.rows = world.limits().block_rows, .order = {first, first + 9}});
+    table_.layout = layout;
+  }
+
+  static Subject subject(int filter, Range window) { return {.key = {{}, sha256(encode(filter))}, .window = window}; }
+
+  void ask(int filter, Range window, bool lacked = true) {
+    demand.count(job, subject(filter, window), std::array{&std::as_const(table_)}, lacked);
+  }
+
+  void list(int filter) {
+    const auto item = std::make_shared<const MenuItem>(item_for(job, subject(filter, kYear)));
+    demand.set_menu(std::make_shared<const Menu>(1, std::vector{item}, std::vector<Menu::Keys>()));
+  }
+
+  fake::World world{1};
+  Demand demand{world.boot(NodeId(1))};
+  Job job{.inputs = {{TableId(1)}}, .ranks = {{20}}};
+
+ private:
+  rows::TableVersion table_;
+};
+
+TEST_F(Demanding, ALongWindowIsWantedWhenItIsAskedAgain) {
+  ask(1, kYear);
+  EXPECT_THAT(demand.take_uses(true), IsEmpty());
+  ask(1, kDay);
+  const std::vector<Use> uses = demand.take_uses(false);
+  ASSERT_THAT(uses, SizeIs(1));
+  EXPECT_TRUE(uses[0].wanted);
+  EXPECT_NEAR(uses[0].worth, kWorthOfATable, kWorthOfATable / 100.0);
+}
+
+TEST_F(Demanding, AShortWindowIsWantedOnceItsScansAddUp) {
+  for (int times = 0; times < 50; ++times) ask(1, kDay);
+  EXPECT_THAT(demand.take_uses(true), IsEmpty());
+  for (int times = 0; times < 50; ++times) ask(1, kDay);
+  EXPECT_THAT(demand.take_uses(true), SizeIs(1));
+}
+
+TEST_F(Demanding, AFloodOfNewThresholdsWantsNothingAndHidesNoReport) {
+  ask(0, kYear);
+  for (int filter = 1; filter < 20'000; ++filter) ask(filter, kDay);
+  EXPECT_THAT(demand.take_uses(true), IsEmpty());
+  ask(0, kYear);
+  EXPECT_THAT(demand.take_uses(true), SizeIs(1));
+}
+
+TEST_F(Demanding, AListedKeyIsReportedWithoutItsFiltersUnlessItsItemFallsShort) {
+  list(1);
+  for (int times = 0; times < 160; ++times) ask(1, kYear, /*lacked=*/false);
+  EXPECT_THAT(demand.take_lacked(), IsEmpty());
+  EXPECT_THAT(demand.take_uses(false), IsEmpty());
+  const std::vector<Use> usual = demand.take_uses(true);
+  ASSERT_THAT(usual, SizeIs(1));
+  EXPECT_FALSE(usual[0].wanted);
+  EXPECT_NEAR(usual[0].worth, 160 * kWorthOfATable, 16 * kWorthOfATable);
+
+  job.ranks = {{100}};
+  ask(1, kYear);
+  ask(1, kYear);
+  EXPECT_THAT(demand.take_lacked(), SizeIs(1));
+  const std::vector<Use> longer = demand.take_uses(false);
+  ASSERT_THAT(longer, SizeIs(1));
+  EXPECT_EQ(longer[0].wanted.value().job.ranks, job.ranks);
+}
+
+TEST_F(Demanding, APurgeForgetsWhatWasWanted) {
+  ask(1, kYear);
+  ask(1, kYear);
+  demand.clear();
+  EXPECT_THAT(demand.take_uses(true), IsEmpty());
+}
+
+}  // namespace
+}  // namespace th::sums
