@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import shutil
 import uuid
 from collections.abc import Iterable
@@ -44,7 +45,7 @@ def warm_year(start_cluster: StartCluster) -> Year:
 
 
 def files_of_sums(cluster: Cluster) -> list[Path]:
-    return sorted(cluster.dir.glob("node-*/sums/*/*/*"))
+    return sorted(cluster.dir.glob("node-*/sums/*/*/*.sums"))
 
 
 def test_a_failover_a_new_disk_and_a_restart_of_all_find_the_sums(start_cluster: StartCluster) -> None:
@@ -99,7 +100,7 @@ def test_damaged_and_missing_files_are_made_again(start_cluster: StartCluster) -
     year = warm_year(start_cluster)
     cluster = year.cluster
     for path in files_of_sums(cluster):
-        with path.open("r+b") as file:
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:  # The nodes run.
             file.write(b"\xff" * path.stat().st_size)
     eventually(lambda: reads_few_rows(year, cluster.ids), "sound sums")
 

@@ -13,6 +13,8 @@ constexpr Duration kBetweenTicks = 100ms;
 constexpr Duration kBetweenIdleTicks = 1s;
 // A busy partition fills a block in minutes, so a new leader lacks at most one.
 constexpr Duration kBetweenChecks = 10s;
+constexpr std::uint64_t kMostNewBlocksWhileWarm = 4;
+constexpr Duration kLongestWaitForMerges = 5s;
 constexpr Duration kLackedFor = 500ms;
 // On a full core, awaited work so gets about a sixth.
 constexpr Duration kLongestWaitForAWorker = 100ms;
@@ -55,6 +57,25 @@ Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
   }
   if (!TH_TRY(progress).is_done) return false;
   return purges || count == families->families.size() || !room.grow(use, env.loop.now());
+}
+
+void Keeper::Kept::note_made(const Families::OfTable& families, const rows::TableVersion& table) {
+  made_for = families.signature;
+  layout = table.layout;
+  blocks.clear();
+  for (const rows::Segment& segment : table.layout->segments) blocks.push_back(segment.block->summary().sum);
+  std::ranges::sort(blocks);
+  seen_blocks = table.layout->blocks_hash;
+  is_behind = false;
+}
+
+void Keeper::Kept::note_blocks(const rows::Layout& now, std::uint32_t block_rows) {
+  if (std::exchange(seen_blocks, now.blocks_hash) == now.blocks_hash) return;
+  std::uint64_t new_rows = 0;
+  for (const rows::Segment& segment : now.segments) {
+    if (!std::ranges::binary_search(blocks, segment.block->summary().sum)) new_rows += segment.rows;
+  }
+  is_behind = new_rows > kMostNewBlocksWhileWarm * block_rows;
 }
 
 Keeper::Keeper(Parts parts)
@@ -103,13 +124,15 @@ const Families::OfTable* Keeper::families_of(TableId table) const {
   return families_ && families_->tables.contains(table) ? &families_->tables.at(table) : nullptr;
 }
 
-bool Keeper::is_composed() const { return families_ && families_->edition == menus_.menu()->edition(); }
+bool Keeper::is_composed() const {
+  return families_ && families_->edition == menus_.menu()->edition() && !families_->awaits_loading;
+}
 
 bool Keeper::is_warm(PartitionId partition) const {
-  if (!families_) return menus_.menu()->items().empty();
+  if (!has_settled_) return !is_in_use();
   return std::ranges::all_of(families_->tables, [&](const auto& table) {
     const auto kept = kept_.find({partition, table.first});
-    return (kept != kept_.end() && kept->second.made_for == table.second.signature) ||
+    return (kept != kept_.end() && kept->second.is_warm_for(table.second)) ||
            cluster_.catalog()->find_table(table.first).second == nullptr;
   });
 }
@@ -120,20 +143,20 @@ bool Keeper::is_ready() const {
 }
 
 bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
-  if (!is_on() || env_.level < kStagingLevel) return false;
+  if (!is_in_use()) return false;
   const Instant now = env_.loop.now();
   std::erase_if(coming_, [&](const auto& each) { return !contains(partitions, each.first); });
   for (const PartitionId partition : partitions) coming_.try_emplace(partition, now);
   return std::ranges::any_of(coming_, [&](const auto& each) {
-    return now < each.second + env_.limits.slicing_patience && (!has_settled_ || !is_warm(each.first));
+    return now < each.second + env_.limits.slicing_patience && !is_warm(each.first);
   });
 }
 
 void Keeper::tick() {
-  const bool is_idle = menus_.menu()->items().empty() && kept_.empty();
+  const bool is_idle = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_in_use();
   next_tick_.start(is_idle ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
   has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
-  if (!families_ || (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) compose();
+  if (!is_composed() || (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) compose();
   // An order may have found a file damaged.
   if (!demand_.take_lacked().empty()) {
     for (auto& [name, kept] : kept_) kept.is_due = kept.is_due || leads(name.first);
@@ -156,7 +179,7 @@ void Keeper::compose() {
       composing_ = false;
       composed_at_ = env_.loop.now();
       families_ = families;
-      if (!is_composed()) compose();
+      if (families_->edition != menus_.menu()->edition()) compose();
       look();
     });
   });
@@ -171,16 +194,27 @@ void Keeper::look() {
       if (table == nullptr) continue;
       Kept& kept = kept_[{partition, id}];
       const bool follows_blocks = leads(partition) || coming_.contains(partition);
-      if (kept.made_for != families.signature || (follows_blocks && kept.layout.lock() != table->layout))
-        kept.is_due = true;
+      kept.note_blocks(*table->layout, env_.limits.block_rows);
+      if (!kept.is_warm_for(families) || (follows_blocks && kept.layout.lock() != table->layout)) kept.is_due = true;
     }
   }
   for (auto& [name, kept] : kept_) {
     kept.is_due = kept.is_due || env_.loop.now() >= kept.next_check;
-    if (!kept.has_caught_up)
-      kept.has_caught_up = replicas_.status(group_of(name.first)).value_or(GroupStatus()).caught_up;
+    kept.has_begun = kept.has_begun || may_begin(name.first, kept);
   }
   dispatch();
+}
+
+// A replica that replays its log passes through earlier versions, and a step would remove the sums of later blocks.
+// Compaction then rewrites much of what was replayed.
+bool Keeper::may_begin(PartitionId partition, Kept& kept) const {
+  const GroupId group = group_of(partition);
+  const auto machine = replicas_.machine(group);
+  if (!machine || !replicas_.status(group).value_or(GroupStatus()).caught_up) return false;
+  const Instant now = env_.loop.now();
+  kept.caught_up_at = kept.caught_up_at.value_or(now);
+  return leads(partition) || !static_cast<const Partition&>(*machine).untidy() ||
+         now >= *kept.caught_up_at + kLongestWaitForMerges;
 }
 
 bool Keeper::may_start(Name name, const Kept& kept) const {
@@ -190,13 +224,13 @@ bool Keeper::may_start(Name name, const Kept& kept) const {
   if (!is_on()) return true;
   // A replica that is being repaired may come back with the same blocks.
   if (!replicas_.machine(group)) return !replicas_.status(group);
-  return kept.has_caught_up && (families_of(name.second) != nullptr || has_settled_);
+  return kept.has_begun && (families_of(name.second) != nullptr || has_settled_);
 }
 
 Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
   const Families::OfTable* const families = families_of(name.second);
   if (leads(name.first) && env_.loop.now() < lacked_until_) return Pace::lacked;
-  const bool is_cold = families != nullptr && kept.made_for != families->signature;
+  const bool is_cold = families != nullptr && !kept.is_warm_for(*families);
   return kept.owes_purge || (is_cold && (leads(name.first) || coming_.contains(name.first))) ? Pace::awaited
                                                                                              : Pace::spare;
 }
@@ -281,11 +315,11 @@ void Keeper::finish(const Step& step) {
     kept_.erase(step.name);
   } else {
     kept.next_check = env_.loop.now() + kBetweenChecks;
-    kept.made_for = step.families != nullptr ? std::optional(step.families->signature) : std::nullopt;
-    kept.layout = step.table != nullptr ? step.table->layout : nullptr;
+    step.families != nullptr ? kept.note_made(*step.families, *step.table) : kept.made_for.reset();
   }
   if (step.purges) --purging_;
-  dispatch();
+  // Blocks may have come during the step.
+  step.is_done == true ? look() : dispatch();
   end_purges();
 }
 

@@ -56,17 +56,24 @@ class Keeper {
 
   // One table of one replica.
   struct Kept {
-    // Until then the replica passes through earlier versions, and a step would remove the sums of later blocks.
-    bool has_caught_up = false;
+    std::optional<Instant> caught_up_at;
+    bool has_begun = false;  // See may_begin().
     bool is_due = true;
     bool is_running = false;
     bool owes_purge = false;
     Instant next_check;  // It is due then anyway. After a failure it is not before.
     bool has_failed = false;
-    std::optional<std::uint64_t> made_for;  // The signature of the families that it has last finished, or failed to.
-    std::weak_ptr<const rows::Layout> layout;
+    std::optional<std::uint64_t> made_for;     // The signature of the families that it has last finished, or failed to.
+    std::weak_ptr<const rows::Layout> layout;  // That it did so for,
+    std::vector<std::uint64_t> blocks;         // and the checksums of its blocks, ascending.
+    std::uint64_t seen_blocks = 0;             // The Layout::blocks_hash for which the next is known.
+    bool is_behind = false;                    // More than a few blocks have come since, as with a copy or a load.
     Room room;
     std::uint64_t turn = 0;  // Of its last step.
+
+    bool is_warm_for(const Families::OfTable& families) const { return made_for == families.signature && !is_behind; }
+    void note_made(const Families::OfTable& families, const rows::TableVersion& table);
+    void note_blocks(const rows::Layout& now, std::uint32_t block_rows);
   };
 
   struct Step;
@@ -81,10 +88,12 @@ class Keeper {
   void end_purges();
 
   bool is_on() const { return env_.limits.stored_sums_percent > 0; }
+  bool is_in_use() const { return is_on() && env_.level >= kStagingLevel; }
   bool is_composed() const;
   bool leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
   std::vector<PartitionId> held_partitions() const;
   const Families::OfTable* families_of(TableId table) const;
+  bool may_begin(PartitionId partition, Kept& kept) const;
   bool may_start(Name name, const Kept& kept) const;
   Pace pace_of(Name name, const Kept& kept) const;
 

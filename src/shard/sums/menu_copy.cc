@@ -9,7 +9,7 @@
 namespace th::sums {
 namespace {
 
-constexpr Duration kFirstTickAfter = 500ms;
+constexpr Duration kFirstTickAfter = 200ms;  // And so on until the deciding node has answered.
 constexpr Duration kBetweenTicks = 10s;
 // The wishes of one wave of calls travel together, and those of all hosts make one edition.
 constexpr Duration kGather = 10ms;
@@ -104,7 +104,8 @@ void MenuCopy::propose(std::vector<Use> wanted) {
 }
 
 void MenuCopy::tick() {
-  next_tick_.start(kBetweenTicks, [this] { tick(); });
+  next_tick_.start(latest_ || env_.limits.stored_sums_percent == 0 ? kBetweenTicks : kFirstTickAfter,
+                   [this] { tick(); });
   file_.note_purge(*cluster_.catalog()->last_purge);
   reports_listed_ = true;
   report_soon(0us);
