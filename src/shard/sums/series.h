@@ -55,7 +55,7 @@ struct SeriesPlace {
   std::uint32_t peaks_bytes = 0;
   std::uint8_t sum_width = 1;
   std::uint8_t peak_width = 1;
-  std::uint8_t step_shift = 0;      // In a block, a step has 2 ^ this rows.
+  std::uint8_t step_shift = 0;      // In a block, a step has 2 ^ this rows. Zero above the blocks.
   std::uint32_t extract_bytes = 0;  // Of a TopExtract after the peaks, if there is one.
 };
 

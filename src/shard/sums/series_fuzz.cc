@@ -49,7 +49,7 @@ void fuzz(FuzzedDataProvider& input) {
   place.last_bytes = last.size();
   place.legend_bytes = legend.size();
   place.peaks_bytes = peaks.size();
-  const auto file = std::make_shared<const SumsFile>(first + last + legend + peaks);
+  auto file = std::make_shared<const SumsFile>(first + last + legend + peaks);
   use({0, file, place});
 
   const Result<Index> index =

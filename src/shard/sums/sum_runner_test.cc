@@ -92,6 +92,7 @@ class SummingHost : public Host {
   }
   std::optional<std::uint64_t> expect_same(const Job& job) { return expect_same(job, versions()); }
 
+  SumRunner& runner() { return runners_.back(); }
   Shelf& shelf() { return runners_.back().shelf(); }
   fake::Disk& disk() { return world().host(NodeId(1)).disk(); }
   std::vector<std::string> files() {
@@ -292,6 +293,35 @@ TEST(SumRunner, AnErasedKeyLeavesEveryFileAndFewAreMadeAgain) {
   host.keep();
   EXPECT_TRUE(host.files().empty());
   EXPECT_EQ(host.shelf().size_bytes(), 0U);
+}
+
+TEST(SumRunner, MostLongScansWaitWhileTheirSumsAreMade) {
+  SummingHost host(7, 16384);
+  host.world().limits().memory_table_rows = 2048;
+  for (int row = 0; row < 540'000; ++row) host.insert(0);
+  host.merge_blocks();
+  const Job job = job_for("/seldom-graded", "");
+  host.list(job);
+  host.keep(1);
+  const Seen expected = Host::seen(host.run_plainly(job, host.versions()), job);
+  constexpr int kOrders = 16;
+  int scanned = 0;
+  int answered = 0;
+  for (int order = 0; order < kOrders; ++order) {
+    const auto done = [&](const OrderRun::Outcome& outcome) {
+      EXPECT_EQ(Host::seen(outcome, job), expected);
+      ++answered;
+    };
+    host.runner().run(host.setup_for(job, host.versions()), done, [&](OrderRun::Setup setup, SumRunner::Done then) {
+      ++scanned;
+      OrderRun::start(host.env(), host.scheduler(), std::move(setup), std::move(then));
+    });
+  }
+  host.world().run_for(100ms);
+  host.keep();
+  ASSERT_TRUE(host.world().run_until([&] { return answered == kOrders; }));
+  EXPECT_GT(scanned, 0);
+  EXPECT_LE(scanned, kOrders / 4);
 }
 
 TEST(SumRunner, ALoweredCapOnRowsHoldsForAllThatMatch) {

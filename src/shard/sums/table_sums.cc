@@ -58,7 +58,7 @@ Result<std::shared_ptr<const Cover>> TableSums::cover(const rows::TableVersion& 
     return cover_;
   std::shared_ptr<const Index> index = index_;
   lock.unlock();
-  const auto cover = std::make_shared<const Cover>(std::move(index), version.layout, std::move(delta));
+  auto cover = std::make_shared<const Cover>(std::move(index), version.layout, std::move(delta));
   std::shared_ptr<const Cover> outdated = cover;
   lock.lock();
   cover_.swap(outdated);
