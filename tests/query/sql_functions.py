@@ -87,7 +87,9 @@ class Functions(Questions):
         negation = self.pick("", "not ")
         return self.pick(
             lambda: f"{self.string()} {negation}ilike {self.pick(*map(repr, ['A%', '%Ï%', '_', '%R_F%', 'É%é']))}",
-            lambda: f"{self.string()} {negation}like {self.pick(*map(repr, ['a!%', '%!_%', '%a_', 'n.%!!']))} escape '!'",
+            lambda: (
+                f"{self.string()} {negation}like {self.pick(*map(repr, ['a!%', '%!_%', '%a_', 'n.%!!']))} escape '!'"
+            ),
             lambda: f"{self.pick('starts_with', 'ends_with', 'contains')}({self.string()}, {self.text()})",
             lambda: f"regexp_matches({self.string()}, {self.pick(*map(repr, ['^n[0-9]+$', 'a|é', '(?i)E.']))})",
             lambda: f"{self.interval()} {self.sign()} interval '{self.pick('0s', '30 days', '-5 hours')}'",
@@ -126,7 +128,21 @@ class Functions(Questions):
             f"{self.pick('sum', 'max', 'count')}(big::hugeint * {self.pick('amount', 'score', 'shop')}){only}",
         )
 
+    def query_of_relations(self) -> str:
+        """The same functions after a subquery, a join or a window."""
+        table, label = self.table, self.label_of_functions()
+        source = self.pick(
+            f"(select * from {table} order by id limit 500) as v",
+            f"{table} join (select distinct account as a from {table} where score > 90) as v on a = account",
+            f"(select distinct shop + 1 as s from {table}) as v left join {table} on s = shop",
+            f"(select *, ts - lag(ts) over (partition by account order by ts, id) as gap from {table}) as v",
+        )
+        where = "where gap < interval '2 days'" if "gap" in source else ""
+        return f"select {label}, {self.statistic()}, count(*) from {source} {where} group by 1 order by 1"
+
     def query(self) -> str:
+        if self.draw.random() < 0.2:
+            return self.query_of_relations()
         if self.draw.random() < 0.2:
             items = self.some(lambda: self.pick(self.label_of_functions, self.time, self.float_of_functions), 3)
             return f"select {', '.join(items)} from {self.table} where {self.test()} order by ts, id limit 200"

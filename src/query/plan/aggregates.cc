@@ -109,7 +109,7 @@ class AggregateBinder {
   }
 
   Result<Constant> fraction_at(TermId id) {
-    const Constant given = terms_.constant_at(TH_TRY(terms_.number(id, call_.name))).value_or(Constant());
+    Constant given = terms_.constant_at(TH_TRY(terms_.number(id, call_.name))).value_or(Constant());
     if (given.type.kind == Kind::exact && given.type.scale <= Pick::kDigits && given.value >= 0 &&
         given.value <= power_of_ten(given.type.scale))
       return given;
