@@ -1,4 +1,4 @@
-"""Rankings, rows, windows and joins in SQL over the table of the drawn service. Each kind of call meets what the other has left in the caches.
+"""SQL over the table of the drawn service. Each kind of call meets what the other has left in the caches.
 
 tests/query/ covers the language itself.
 """

@@ -96,6 +96,7 @@ REFUSALS = {
     "select count(*) from ledger, ledger": "two tables in FROM",
     "select count(id) from ledger a, ledger b": "fits several columns",
     "select count(*) from ledger where id > any (select 1)": "> ANY",
+    "select count(*) from ledger where kind = any('{refund}')": "a constant that is no array",
     "with recursive t as (select 1) select count(*) from ledger": "WITH RECURSIVE",
     "with t as (delete from ledger returning id) select * from t": "other than SELECT",
     "select count(*) from ledger except select 1": "EXCEPT",

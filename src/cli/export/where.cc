@@ -63,6 +63,7 @@ class Translator {
       case Form::sign:
         return add_comparison(node.name, args, negated);
       case Form::in:
+        if (!node.name.empty() || args.size() == 1) return beyond("ANY or ALL");
         return add_test(args[0], Compare::in, args.subspan(1), negated);
       case Form::between:
         TH_TRY(add_test(args[0], Compare::ge, args.subspan(1, 1), negated));

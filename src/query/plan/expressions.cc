@@ -35,6 +35,8 @@ Result<std::vector<TermId>> ExpressionBinder::bind_all(std::span<const Syntax> v
 }
 
 Result<TermId> ExpressionBinder::bind_in(const Syntax& value, Place place) {
+  if (value.name == "any" && !context_.text.is_array(value.args[1].number))
+    return unsupported("ANY or ALL of a constant that is no array");
   TermId subject = TH_TRY(bind(value.args[0], place));
   std::vector<Constant> items;
   std::vector<TermId> others;

@@ -174,7 +174,7 @@ Result<Syntax> ExpressionReader::read_truth_test(const Tree& node) {
 // `x = ANY(ARRAY[1, 2])` and `x = ANY($1)` are lists.
 Result<Syntax> ExpressionReader::read_array_test(const Tree& node) {
   const Tree& array = node.at("rexpr");
-  if (array.contains("ParamRef")) return with({Kind::in}, node, {"lexpr", "rexpr"});
+  if (array.contains("ParamRef")) return with({Kind::in, "any"}, node, {"lexpr", "rexpr"});
   if (!array.contains("A_ArrayExpr")) return unsupported("ANY or ALL of what is neither ARRAY[...] nor a parameter");
   return with(TH_TRY(with({Kind::in}, node, {"lexpr"})), array.at("A_ArrayExpr"), {"elements"});
 }

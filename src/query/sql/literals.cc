@@ -235,6 +235,7 @@ Result<> Lifted::take_given(std::string_view& rest) {
   } else if (const bool* const truth = std::get_if<bool>(&given)) {
     shape_ += *truth ? " true " : " false ";
   } else {
+    if (std::holds_alternative<std::vector<Literal>>(given)) arrays_.push_back(ends_.size());
     std::ranges::copy(literals_in(given), std::back_inserter(literals_));
     end_parameter();
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <variant>
@@ -38,6 +39,7 @@ class Lifted {
   std::string as_written(const std::string& alias) const;
   // Parameters count from 1.
   std::span<const Literal> literals_of(std::uint32_t parameter) const;
+  bool is_array(std::uint32_t parameter) const { return std::ranges::binary_search(arrays_, parameter); }
 
  private:
   Result<> take_token(std::string_view& rest);
@@ -58,6 +60,7 @@ class Lifted {
   std::string shape_;
   std::vector<LongName> long_names_;
   std::vector<Literal> literals_;
+  std::vector<std::uint32_t> arrays_;  // The parameters that were given as lists.
   std::vector<std::size_t> ends_{0};
   std::vector<std::string> aliases_;
   bool follows_in_ = false;

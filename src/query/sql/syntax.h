@@ -22,7 +22,7 @@ struct Syntax {
     all,
     any,
     negation,
-    in,       // The subject, and then the items.
+    in,       // The subject, and then the items. If `name` is "any", the one item must be an array.
     between,  // The subject, and both ends.
     like,     // The subject, the pattern, and perhaps the escape. For ILIKE, `name` ends with *.
     is_null,
