@@ -9,7 +9,7 @@ namespace th::sums {
 namespace {
 
 // Functions that share this many sets of filters are *kin*: those are probably asked from one form.
-constexpr int kSharedByKin = 3;
+constexpr int kSharedByKin = 2;
 constexpr double kWorthToDisplace = 2;
 constexpr Duration kHalfLifeWhileIdle = 1min;
 
@@ -64,7 +64,7 @@ void MenuPlanner::take_unlisted(Use use, Epoch since, Instant now) {
   const bool is_asked = !item.asked;
   if (is_asked) item.asked = since;
   admit(item, static_cast<double>(use.worth), now);
-  if (is_asked && seats_.contains(use.key)) admit_for_kin(item, now);
+  if (is_asked && seats_.contains(use.key)) share_with_kin(item, now);
   if (!use.follows || !watched_.contains(*use.follows) || watched_.contains(use.key.function)) return;
   Watched inherited = *watched_.at(*use.follows);
   inherited.function = use.key.function;
@@ -78,23 +78,32 @@ void MenuPlanner::admit(MenuItem item, double worth, Instant now) {
   replace(seat, std::move(item));
 }
 
-// One pass then makes the new filter's sums for all of them, before the others are asked.
-void MenuPlanner::admit_for_kin(const MenuItem& item, Instant now) {
-  std::map<Digest, std::pair<int, Menu::Item>> shared;
+// Kin get all of each other's filters, so that one pass makes their sums. Hosts would be slow to want some of those,
+// since in an overload the calls of an expensive route hardly reach them.
+void MenuPlanner::share_with_kin(const MenuItem& item, Instant now) {
+  std::map<Digest, std::vector<Menu::Item>> by_function;
   for (const auto& [key, seat] : seats_) {
-    if (seat.item->principal() != item.principal() || seat.item->table() != item.table() ||
-        !seats_.contains({item.key.function, key.filters})) {
-      continue;
-    }
-    shared[key.function] = {shared[key.function].first + 1, seat.item};
+    if (seat.item->principal() == item.principal() && seat.item->table() == item.table())
+      by_function[key.function].push_back(seat.item);
   }
-  for (const auto& [function, kin] : shared) {
-    if (kin.first < kSharedByKin || function == item.key.function || seats_.size() >= bounds_.items / 2) continue;
-    TH_PROBE("menu.listed_for_kin");
-    MenuItem guess{.key = {function, item.key.filters}, .job = kin.second->job, .asked = item.asked};
-    guess.job.inputs[0].filters = item.job.inputs[0].filters;
-    admit(std::move(guess), kWorthWanting, now);
+  const std::vector<Menu::Item> own = by_function[item.key.function];
+  const auto is_shared = [&](const Menu::Item& each) {
+    return std::ranges::binary_search(own, each->key.filters, {}, [](const auto& one) { return one->key.filters; });
+  };
+  for (const auto& [function, theirs] : by_function) {
+    if (std::ranges::count_if(theirs, is_shared) < kSharedByKin) continue;
+    for (const Menu::Item& each : own) guess(*theirs[0], *each, now);
+    for (const Menu::Item& each : theirs) guess(item, *each, now);
   }
+}
+
+void MenuPlanner::guess(const MenuItem& function, const MenuItem& filters, Instant now) {
+  const SumsKey key{function.key.function, filters.key.filters};
+  if (seats_.contains(key) || seats_.size() >= bounds_.items / 2) return;
+  TH_PROBE("menu.listed_for_kin");
+  MenuItem item{key, function.job, std::min(function.asked, filters.asked)};
+  item.job.inputs[0].filters = filters.job.inputs[0].filters;
+  admit(std::move(item), kWorthWanting, now);
 }
 
 bool MenuPlanner::make_room(PrincipalId principal, double worth, std::size_t size_bytes, Instant now) {

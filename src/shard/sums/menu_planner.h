@@ -50,7 +50,8 @@ class MenuPlanner {
 
   void take_unlisted(Use use, Epoch since, Instant now);
   void admit(MenuItem item, double worth, Instant now);
-  void admit_for_kin(const MenuItem& item, Instant now);
+  void share_with_kin(const MenuItem& item, Instant now);
+  void guess(const MenuItem& function, const MenuItem& filters, Instant now);
   bool make_room(PrincipalId principal, double worth, std::size_t size_bytes, Instant now);
   void rank(Seat& seat, Instant now);
   void amend(Seat& seat, const Job& wanted);

@@ -98,9 +98,12 @@ TEST_F(MenuPlanning, OnAFullMenuAnItemGivesWayOnlyToAMuchBetterOneOrOnceItIsIdle
   EXPECT_THAT(listed(), UnorderedElementsAre("fc", "fd"));
 }
 
-TEST_F(MenuPlanning, ANewFilterIsListedForTheFunctionsThatShareOthers) {
-  take({wish("fa"), wish("fb"), wish("fc"), wish("ga"), wish("gb"), wish("gc"), wish("ha"), wish("fx")});
-  EXPECT_THAT(listed(), UnorderedElementsAre("fa", "fb", "fc", "ga", "gb", "gc", "ha", "fx", "gx"));
+TEST_F(MenuPlanning, FunctionsThatShareTwoFiltersGetAllOfEachOthers) {
+  take({wish("fa"), wish("fb"), wish("fc"), wish("gd"), wish("ga"), wish("ha"), wish("ia", 2), wish("ib", 2)});
+  EXPECT_EQ(listed().size(), 8U);
+  take({wish("gb"), wish("fx")});
+  EXPECT_THAT(listed(),
+              UnorderedElementsAre("fa", "fb", "fc", "fd", "fx", "ga", "gb", "gc", "gd", "gx", "ha", "ia", "ib"));
 }
 
 TEST_F(MenuPlanning, ItemsGoWhenTheyAreIdleOrTheirTableHasGone) {
