@@ -62,6 +62,7 @@ TEST(Query, HostsRankOnlyWhereTheirOrderIsTheStatements) {
 TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
   const auto answer_to = [](const std::string& sql) { return rows_of(start_sql(sql)); };
   EXPECT_EQ(answer_to("select sum(a * a) from t").error().reason, "overflow");
+  EXPECT_EQ(answer_to("select sum(x.a * 2) as s from t x join t y on x.a = y.a"), R"({"rows":[{"s":1984}]})");
   EXPECT_EQ(answer_to("select sum(a * 2) as s from t"), R"({"rows":[{"s":992}]})");
   EXPECT_EQ(answer_to("select sum(a * a) filter (where abs(g) < 9) as s from t"), R"({"rows":[{"s":125002}]})");
   EXPECT_EQ(answer_to("select count(*) as n from t where a * a > 0 and abs(g) < 9"), R"({"rows":[{"n":4}]})");

@@ -174,7 +174,9 @@ Result<Flow> plan_in_halves(Context& context, Scan scan) {
 
 Result<Flow> plan_scan(Context& context, Scan scan) {
   if (scan.lists_rows) return plan_stage(context, std::move(scan));
-  if (context.surroundings.remedies().splits) return plan_in_halves(context, std::move(scan));
+  const auto is_split = [&](TermId id) { return context.is_split(id); };
+  if (std::ranges::any_of(scan.keys, is_split) || std::ranges::any_of(scan.aggregates, is_split, &Aggregate::term))
+    return plan_in_halves(context, std::move(scan));
   return plan_in_passes(context, std::move(scan));
 }
 
