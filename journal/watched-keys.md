@@ -58,9 +58,10 @@ Timers in a scratch build split a top of the whole mix:
 |---|---|---|---|---|---|---|
 | `history`: accounts; merchants | 41; 41 | 48; 57 | 213; 177 | 124; 80 | 31; 23 | 32%; 23% |
 | `drift` | 59; 56 | 68; 81 | 298; 249 | 202; 164 | 41; 45 | 32%; 22% |
-ZIPF
+| `zipf-0.8` | 62; 50 | 72; 99 | 301; 222 | 193; 360 | 40; 34 | 32%; 34% |
 
-No window with a million matching rows had an open bucket. The edges, of 12,000-14,000 rows, are now the largest part. Opening reads them a second time.
+On `history` and `drift`, no window with a million matching rows had an open bucket. The lists of merchants had 110, 382 and 172 keys, with 1,024, 1,024 and 2,048 buckets, and all sums took 1.37, 1.57 and 1.91 GB.
+The edges, of 12,000-14,000 rows, are now the largest part. Opening reads them a second time.
 On one pinned core a trailing top still took 360 µs against 171 from warm slices, which remember it.
 
 ## The list
@@ -80,6 +81,7 @@ A local top uses the cluster's list too, where each partition's own had been pla
 
 At first every filter was surveyed in all 16 periods, which by calculation read 680 M rows for two tops. A filter that has the common leaders now gets two.
 A node that had just begun to decide also ran whole audits back to back, as its gap started from half a second.
+The common list is made without the filter that happened to be asked first. That is a precaution: we blamed such a list for sums that were made twice, and the cause was another.
 
 ## Adding rows
 
@@ -91,8 +93,9 @@ Placing a key and adding its score takes 4.1 ns beside a busy sibling thread, ov
 | One loop that places and adds | 4.9: **slower.** Probably each load waits for the address of the last store |
 | Four addresses at a time | 4.4 |
 | Strings of 16 bytes, one by one; **in passes** | 22.7; **15** |
+| Fetching a lexicon's strings ahead of their hashing | No gain: 15.0% of a host's profile before, and 14.2% after. Dropped |
 
-The making looks each string of a block up once.
+With string ids a top took 1,090 µs where integers take 530. The making looks each string of a block up once.
 
 ## Not built
 
