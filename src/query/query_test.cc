@@ -147,6 +147,10 @@ TEST(Query, HostsJoinByThePartitionKeyOnlyIfItHasManyValues) {
   EXPECT_GT(refuse_or_run_damaged(joining), 50);
 }
 
+TEST(Query, RowsAreCountedForAJoinAlsoAfterAnOverflow) {
+  EXPECT_EQ(rows_of(start_sql("select sum(x.a * 2) s from t x join t y using (a)")), R"({"rows":[{"s":1984}]})");
+}
+
 TEST(Query, AWrappedSelectKeepsItsFunctionItsFiltersAndItsTop) {
   const auto plain =
       first_round("select g, sum(a) s from t where b = 'x' and g > 3 group by g order by s desc limit 5");

@@ -54,7 +54,8 @@ std::optional<std::pair<Owner, Owner>> tied_by_keys(const Context& context, Term
 
 Result<bool> has_more_rows(Context& context, const Source& source, TermIds where, std::uint64_t rows) {
   const TermId one = TH_TRY(context.terms.integer(1));
-  const Scan scan{.source = &source, .where = std::move(where), .aggregates = {{{Fold::count, one}, kNoTerm}}};
+  const TermId result = TH_TRY(context.add_column(Type()));
+  const Scan scan{.source = &source, .where = std::move(where), .aggregates = {{{Fold::count, one}, result}}};
   const Relation* const count = context.surroundings.rows_of(TH_TRY(plan_scan(context, scan)).tree);
   return count != nullptr && (*count)[0].cells[0] > rows;
 }
