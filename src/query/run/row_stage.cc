@@ -305,11 +305,47 @@ class RowRun {
     return std::span(out, rows.size());
   }
 
+  // For each of the rows, the place of an earlier one with the same cells in these terms if that is easily found, and
+  // else its own.
+  Places find_repeats(std::span<const TermId> terms, Places rows) {
+    constexpr int kSlotBits = 10;
+    constexpr std::uint64_t kMixer = 0x9e3779b97f4a7c15;
+    std::array<std::uint64_t, abi::kChunkRows> hashes;  // NOLINT(*-member-init): only those of the rows are set.
+    std::fill_n(hashes.begin(), rows.size(), 0);
+    for (const TermId id : terms) {
+      const std::int64_t* const values = evaluator_[id].values;
+      for (std::size_t at = 0; at < rows.size(); ++at)
+        hashes[at] = (std::rotl(hashes[at], kSlotBits) ^ static_cast<std::uint64_t>(values[rows[at]])) * kMixer;
+    }
+    std::array<std::uint16_t, 1 << kSlotBits> firsts{};
+    std::uint16_t* const repeated = places_.take();
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      std::uint16_t& first = firsts[hashes[at] >> (64 - kSlotBits)];
+      repeated[at] = first = hashes[first] == hashes[at] ? first : static_cast<std::uint16_t>(at);
+    }
+    for (const TermId id : terms) {
+      const Column column = evaluator_[id];
+      for (std::size_t at = 0; at < rows.size(); ++at) {
+        const std::uint16_t other = rows[repeated[at]];
+        if (column.values[rows[at]] != column.values[other] || column.flags[rows[at]] != column.flags[other])
+          repeated[at] = static_cast<std::uint16_t>(at);
+      }
+    }
+    return {repeated, rows.size()};
+  }
+
+  // Rows that repeat a key share its code, so it is mostly made and looked up once in a batch.
   Result<std::span<const std::int64_t>> composite_keys(const RowPlan::Tally& tally, Places rows) {
     const EmittedTexts texts = dictionaries_.texts();
     std::int64_t* const out = numbers_.take();
     std::string& bytes = made_keys_.bytes();
+    const Places repeated = find_repeats(tally.keys, rows);
     for (std::size_t at = 0; const std::uint16_t row : rows) {
+      if (repeated[at] != at) {
+        out[at] = out[repeated[at]];
+        ++at;
+        continue;
+      }
       const std::size_t start = bytes.size();
       for (const TermId& id : tally.keys) {
         const Term& term = plan_.terms[id];
