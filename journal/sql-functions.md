@@ -66,3 +66,6 @@ A shuffle between hosts would need neither, and is the better design. It was not
 | Distinct times by network | 5,867 | 2,959 | 124 |
 
 The last five are far behind. Each repeats a scan, most with a composite key for each row, and the last three first run a plan that fails.
+
+Afterwards, rows of a batch that repeat a composite key were given one code. At 2 million rows, in two alternating runs on the same busy machine, the percentile of floats went from 246 and 320 ms to 98 and 197, and a cold count by three strings from 205 and 268 to 60 and 96.
+Queries with few repeats differed by less than the noise, which was a third.

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "base/level.h"
-#include "query/plan/constant.h"
 #include "query/plan/facts.h"
 #include "query/run/calls.h"
+#include "query/run/constant.h"
 
 namespace th::query {
 

@@ -7,9 +7,9 @@
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/cell_text.h"
-#include "query/plan/constant.h"
 #include "query/run/buckets.h"
 #include "query/run/calendar.h"
+#include "query/run/constant.h"
 #include "query/run/folds.h"
 #include "query/run/strings.h"
 #include "query/run/time_text.h"

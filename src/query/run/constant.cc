@@ -1,4 +1,4 @@
-#include "query/plan/constant.h"
+#include "query/run/constant.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
