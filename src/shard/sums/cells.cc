@@ -130,11 +130,11 @@ TallyRows Cells::present_keys(const Tally& tally, const SumCells& sums) {
   return keys;
 }
 
-Legend Cells::write_legend(const SumCells& total, Bytes& out) const {
+Legend Cells::write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const {
   Legend legend;
   abi::Writer writer(out);
   for (const Tally& tally : tallies_) {
-    TallyRows keys = present_keys(tally, total);
+    TallyRows keys = present_keys(tally, sums);
     const KeySet& names = tally.flat.keys();
     if (!tally.layout->scalar) names.sort(keys);
     writer.varint(keys.size());
@@ -148,10 +148,15 @@ Legend Cells::write_legend(const SumCells& total, Bytes& out) const {
           continue;
         }
         const auto cells = cells_of_key(measure.sparse, key);
-        writer.varint(std::ranges::distance(cells));
-        for (std::int64_t last = 0; const auto& [which, cell] : cells) {
-          writer.put(which.second - std::exchange(last, which.second));
-          listed.push_back(cell);
+        const abi::Merge merge = measure.header.merge;
+        const auto has_value = [&](const auto& each) {
+          return value_of(merge, each.second, sums, peaks) != no_value(merge);
+        };
+        writer.varint(std::ranges::count_if(cells, has_value));
+        for (std::int64_t last = 0; const auto& each : cells) {
+          if (!has_value(each)) continue;
+          writer.put(each.first.second - std::exchange(last, each.first.second));
+          listed.push_back(each.second);
         }
       }
     }

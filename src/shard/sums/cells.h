@@ -45,8 +45,9 @@ class Cells {
   Result<> add(const Emitted& emitted);
   void drain(int sign, SumCells& sums, PeakCells& peaks);
 
-  // Of the keys that have entries in `total`. Equal cells give equal bytes, whatever their numbers.
-  Legend write_legend(const SumCells& total, Bytes& out) const;
+  // Of the keys that have entries, and their sparse cells that have a value. Equal cells give equal bytes, whatever
+  // their numbers.
+  Legend write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const;
   // The bytes are untrusted.
   Result<Legend> read_legend(std::string_view bytes);
 

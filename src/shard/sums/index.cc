@@ -37,14 +37,18 @@ const Node* Index::find(Level level, std::uint64_t name) const {
   return found != at(level).end() ? found->second.get() : nullptr;
 }
 
-void Index::put(Level level, Node node) {
-  if (level != Level::block) {
-    const absl::btree_set<std::uint64_t> members(node.members.begin(), node.members.end());
-    absl::erase_if(at(level), [&](const auto& other) {
-      return level == Level::crown ||
-             std::ranges::any_of(other.second->members, [&](std::uint64_t name) { return members.contains(name); });
-    });
+const Node* Index::rival(Level level, std::span<const std::uint64_t> members) const {
+  if (level == Level::block) return nullptr;
+  const absl::btree_set<std::uint64_t> names(members.begin(), members.end());
+  for (const auto& [name, node] : at(level)) {
+    const auto is_shared = [&](std::uint64_t member) { return names.contains(member); };
+    if (level == Level::crown || std::ranges::any_of(node->members, is_shared)) return node.get();
   }
+  return nullptr;
+}
+
+void Index::put(Level level, Node node) {
+  while (const Node* const replaced = rival(level, node.members)) at(level).erase(std::uint64_t{replaced->name});
   std::ranges::sort(node.series, {}, &Series::family);
   const std::uint64_t name = node.name;
   at(level)[name] = std::make_shared<const Node>(std::move(node));

@@ -38,6 +38,8 @@ struct Index {
   const Node* find(Level level, std::uint64_t name) const;
   Nodes& at(Level level) { return levels[std::to_underlying(level)]; }
   const Nodes& at(Level level) const { return levels[std::to_underlying(level)]; }
+  // The first of those that put() would replace above the blocks, or null.
+  const Node* rival(Level level, std::span<const std::uint64_t> members) const;
   // It replaces the node of that name, and all others of its level that share a member with it.
   void put(Level level, Node node);
   // The files on the disk, by number.

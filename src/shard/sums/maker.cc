@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "base/ensure.h"
 #include "base/limits.h"
@@ -183,22 +184,29 @@ class FunctionPass final : EmitSink {
   std::vector<Totals>::iterator step_;
 };
 
-Result<std::uint8_t> add_up(std::uint64_t name, std::span<const Node* const> members, const Recipe& recipe,
-                            rows::OpenFiles& files, SeriesWriter& writer) {
+Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, rows::OpenFiles& files, SeriesWriter& writer) {
   Cells cells = cells_for(recipe.stage(), recipe.layout);
   SeriesReader reader(cells, files, nullptr);
   std::vector<Totals> totals;
-  Bytes buffer;
-  for (const Node* member : members) {
+  const auto take = [&](const Series& series, rows::Run members, const PeakTable& peaks) -> Result<> {
+    Totals& own = totals.emplace_back(recipe.layout);
+    own.rows = TH_TRY(reader.add(series, members, 1, own.sums, own.tops ? &*own.tops : nullptr));
+    own.peaks.resize(cells.peaks(), kNoPeak);
+    peaks.raise(members, own.peaks);
+    return {};
+  };
+  const Series* const old = node.replaced != nullptr ? node.replaced->usable(recipe.id) : nullptr;
+  Bytes old_buffer;
+  const PeakTable old_peaks = old != nullptr ? TH_TRY(reader.peaks(*old, old_buffer)) : PeakTable({}, {});
+  const std::span old_names = old != nullptr ? node.replaced->members : std::span<const std::uint64_t>();
+  for (Bytes buffer; const Node* member : node.members) {
     const Series* const series = member != nullptr ? member->find(recipe.id) : nullptr;
     if (series == nullptr || !series->file) return fail(Code::failed, "no_sums", "a member has no sums");
-    Totals& own = totals.emplace_back(recipe.layout);
-    const rows::Run all{0, series->place.members};
-    own.rows = TH_TRY(reader.add(*series, all, 1, own.sums, own.tops ? &*own.tops : nullptr));
-    own.peaks.resize(cells.peaks(), kNoPeak);
-    TH_TRY(reader.peaks(*series, buffer)).raise(all, own.peaks);
+    const auto place = static_cast<std::uint32_t>(std::ranges::find(old_names, member->name) - old_names.begin());
+    TH_TRY(place < old_names.size() ? take(*old, {place, place + 1}, old_peaks)
+                                    : take(*series, {0, series->place.members}, TH_TRY(reader.peaks(*series, buffer))));
   }
-  TH_TRY(writer.add(seed_of(recipe.id, name), cells, totals, recipe.layout, /*fine=*/true));
+  TH_TRY(writer.add(seed_of(recipe.id, node.name), cells, totals, recipe.layout, /*fine=*/true));
   return 0;
 }
 
@@ -228,11 +236,14 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
   return std::move(made).finish();
 }
 
-Result<Made> make_above(std::uint64_t name, std::span<const Node* const> members, std::span<const Recipe> recipes,
-                        rows::OpenFiles& files) {
+Result<Made> make_above(const Above& node, std::span<const Recipe> recipes, rows::OpenFiles& files) {
+  std::set<const SumsFile*> fetched;
   Collector made;
-  for (const Recipe& recipe : recipes)
-    TH_TRY(made.note(recipe.id, add_up(name, members, recipe, files, made.writer())));
+  for (const Recipe& recipe : recipes) {
+    const Series* const old = node.replaced != nullptr ? node.replaced->usable(recipe.id) : nullptr;
+    if (old != nullptr && fetched.insert(old->file.get()).second) old->file->read_ahead();
+    TH_TRY(made.note(recipe.id, add_up(node, recipe, files, made.writer())));
+  }
   return std::move(made).finish();
 }
 

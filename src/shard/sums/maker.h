@@ -17,9 +17,15 @@ struct Made {
 Result<Made> make_block(const Limits& limits, const rows::Block& block, const rows::Shape& shape,
                         std::span<const Recipe> recipes);
 
-// From the last records of the members, of which some may be null.
-Result<Made> make_above(std::uint64_t name, std::span<const Node* const> members, std::span<const Recipe> recipes,
-                        rows::OpenFiles& files);
+// A stretch or the crown.
+struct Above {
+  std::uint64_t name = 0;
+  std::vector<const Node*> members;  // Some may be null.
+  // May be null. The members that it shares are taken from its file, in one read of the disk for all of them.
+  const Node* replaced = nullptr;
+};
+
+Result<Made> make_above(const Above& node, std::span<const Recipe> recipes, rows::OpenFiles& files);
 
 inline Cells cells_for(const abi::Stage& stage, const TopLayout* layout) {
   return {stage, [layout](std::uint32_t tally) { return layout != nullptr && layout->has(tally); }};

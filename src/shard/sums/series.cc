@@ -96,6 +96,11 @@ std::uint32_t append_extract(Bytes& out, std::span<const Totals> members, std::u
 
 }  // namespace
 
+void SumsFile::read_ahead() const {
+  if (!is_on_disk()) return;
+  if (const auto file = env_->disk.open(path_, FileSystem::Mode::read)) (*file)->will_read(0, size_bytes_);
+}
+
 Result<> Totals::add(const Totals& more) {
   rows += more.rows;
   add_to(sums, more.sums);
@@ -107,13 +112,18 @@ Result<> Totals::add(const Totals& more) {
 Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<const Totals> members,
                            const TopLayout* tops, bool fine) {
   SumCells total(cells.sums());
+  SumCells any(cells.sums());
+  PeakCells peaks(cells.peaks(), kNoPeak);
   UInt128 bits = 0;
   for (const Totals& member : members) {
-    for (std::size_t cell = 0; cell < member.sums.size(); ++cell)
+    for (std::size_t cell = 0; cell < member.sums.size(); ++cell) {
       bits |= bits_of(static_cast<Int128>(total[cell] += member.sums[cell]));
+      any[cell] |= member.sums[cell];
+    }
+    raise_to(peaks, member.peaks);
   }
   Bytes legend_bytes;
-  const Legend legend = cells.write_legend(total, legend_bytes);
+  const Legend legend = cells.write_legend(any, peaks, legend_bytes);
   if (legend.sums.size() + legend.peaks.size() > Cells::kMostStored)
     return fail(Code::budget, "keys", "the tallies are too large for stored sums");
   Added added{{.seed = seed,

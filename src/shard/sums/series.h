@@ -28,6 +28,8 @@ class SumsFile {
   std::uint64_t size_bytes() const { return size_bytes_; }
   // Once a read has failed. Its series then count as missing, and are made again.
   bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
+  // All of it is about to be read.
+  void read_ahead() const;
 
  private:
   friend class SeriesReader;

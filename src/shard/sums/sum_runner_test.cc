@@ -51,13 +51,13 @@ class SummingHost : public Host {
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took.
-  int keep(int most_steps = INT_MAX) {
+  int keep(int most_steps = INT_MAX, bool is_led = true) {
     int steps = 0;
     for (std::uint32_t partition = 0; partition < kPartitions; ++partition) {
       const auto sums = shelf().open({PartitionId(partition), kTable});
       const auto version = versions()[partition];
       for (int own = 0; own < most_steps; ++own, ++steps) {
-        const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_});
+        const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_, is_led});
         // The making of a stretch has met a damaged file.
         if (!progress) EXPECT_EQ(progress.error().reason, kDamagedSums);
         if (progress && progress->is_done) break;
@@ -157,7 +157,7 @@ TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
     host.load(3000);
     Versions earlier = host.versions();
     for (int round = 0; round < 12; ++round) {
-      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)));
+      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)), /*is_led=*/round % 4 != 3);
       if (host.random().chance(0.3)) earlier = host.versions();
       change_something(host);
       for (int call = 0; call < 4; ++call, ++orders) {
@@ -185,7 +185,7 @@ TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
     host.watch_tops();
     for (const char* filter : kFilters) host.list(job_for(route, filter), host.random().chance(0.1));
     for (int round = 0; round < 8; ++round) {
-      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)));
+      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)), /*is_led=*/round % 4 != 3);
       change_something(host);
       for (int call = 0; call < 5; ++call, ++orders) {
         const std::int64_t from = host.below(host.clock()) - 400;

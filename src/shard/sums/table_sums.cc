@@ -21,6 +21,7 @@ constexpr std::string_view kSuffix = ".sums";
 constexpr std::size_t kMostFamiliesAtOnce = 128;
 // A restart loses the making of at most this many nodes.
 constexpr std::uint32_t kMostUnsaved = 128;
+constexpr std::size_t kMostCachedFiles = 64;
 
 std::string path_of(const std::string& folder, std::uint64_t number) {
   return fmt::format("{}/{}{}", folder, number, kSuffix);
@@ -96,6 +97,7 @@ Result<> TableSums::discard() {
   const std::lock_guard lock(making_);
   is_discarded_ = true;
   publish({});
+  cached_.clear();
   size_bytes_ = 0;
   if (TH_TRY(env_.disk.list(folder_)).empty()) return env_.disk.remove(folder_);
   TH_TRY(env_.disk.remove(folder_));
@@ -155,7 +157,8 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
     publish(*std::move(pruned));
   }
   if (next != nullptr && unsaved_ < kMostUnsaved) {
-    TH_TRY(make(*next, Agenda::lacking(*index(), *next, recipes, kMostFamiliesAtOnce), layout));
+    TH_TRY(make(*next, Agenda::lacking(*index(), *next, recipes, kMostFamiliesAtOnce), layout, is_led));
+    forget_pages(/*below=*/next->level);
     if (is_led) counters_.made_at = env_.loop.now();
     if (next->block != nullptr && !is_led) next->block->pass_by();
     return progress;
@@ -169,19 +172,31 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
     progress.is_done = false;  // An earlier layout may now go.
   }
   TH_TRY(save());
+  if (next == nullptr) forget_pages(std::nullopt);
   return progress;
 }
 
-Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout) {
+// A follower's files would push the leaders' pages out. They stay only until the node above has been made from them.
+void TableSums::forget_pages(std::optional<Level> below) {
+  const bool are_many = cached_.size() > kMostCachedFiles;
+  std::erase_if(cached_, [&](const auto& each) {
+    const bool goes = are_many || !below || each.first < *below;
+    if (goes) each.second->forget_pages();
+    return goes;
+  });
+}
+
+Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout,
+                         bool is_led) {
   const Instant began = env_.loop.now();
   Index next = *index();
-  std::vector<const Node*> members;
+  Above above{.name = entry.name, .replaced = next.rival(entry.level, entry.members)};
   for (const std::uint64_t name : entry.members)
-    members.push_back(next.find(entry.level == Level::crown ? Level::stretch : Level::block, name));
-  Made made = TH_TRY(entry.block != nullptr
-                         ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
-                         : make_above(entry.name, members, recipes, layout.segments[0].block->cache().open_files()));
-  const std::shared_ptr<const SumsFile> file = TH_TRY(store(std::move(made.bytes), entry.in_memory));
+    above.members.push_back(next.find(entry.level == Level::crown ? Level::stretch : Level::block, name));
+  Made made =
+      TH_TRY(entry.block != nullptr ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
+                                    : make_above(above, recipes, layout.segments[0].block->cache().open_files()));
+  const std::shared_ptr<const SumsFile> file = TH_TRY(store(std::move(made.bytes), entry, is_led));
   Node node{entry.name, entry.members};
   if (const Node* const old = next.find(entry.level, entry.name)) {
     std::ranges::copy_if(old->series, std::back_inserter(node.series), [&](const Series& series) {
@@ -198,8 +213,8 @@ Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> rec
 }
 
 // The file is not synced. What a crash takes of it fails its checksum, and is made again.
-Result<std::shared_ptr<const SumsFile>> TableSums::store(Bytes bytes, bool in_memory) {
-  if (in_memory || bytes.empty()) return std::make_shared<const SumsFile>(std::move(bytes));
+Result<std::shared_ptr<const SumsFile>> TableSums::store(Bytes bytes, const Agenda::Entry& entry, bool is_led) {
+  if (entry.in_memory || bytes.empty()) return std::make_shared<const SumsFile>(std::move(bytes));
   TH_TRY(rows::check_room_for_derived(env_, bytes.size()));
   if (on_disk_.empty()) TH_TRY(env_.disk.make_folder(folder_));
   const std::uint64_t number = ++last_number_;
@@ -207,7 +222,12 @@ Result<std::shared_ptr<const SumsFile>> TableSums::store(Bytes bytes, bool in_me
   size_bytes_ += bytes.size();
   ++unsaved_;
   const std::string path = path_of(folder_, number);
-  TH_TRY(TH_TRY(env_.disk.open(path, FileSystem::Mode::create))->write(0, bytes));
+  std::shared_ptr<File> file = TH_TRY(env_.disk.open(path, FileSystem::Mode::create));
+  TH_TRY(file->write(0, bytes));
+  if (!is_led) {
+    file->forget_pages();
+    cached_.emplace_back(entry.level, std::move(file));
+  }
   return std::make_shared<const SumsFile>(env_, path, number, bytes.size());
 }
 

@@ -26,7 +26,7 @@ class TableSums {
  public:
   struct Wish {
     std::span<const Family> families;  // The series of any other go.
-    // Only then do small blocks get sums, and the pages of blocks stay in the operating system's cache.
+    // Only then do small blocks get sums, and the pages of blocks and files stay in the operating system's cache.
     bool is_led = true;
   };
 
@@ -58,8 +58,10 @@ class TableSums {
   std::vector<Recipe> recipes_for(const Wish& wish) const;
   Result<Progress> take_step(const Agenda& agenda, std::span<const Recipe> recipes, const rows::Layout& layout,
                              bool is_led);
-  Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout);
-  Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, bool in_memory);
+  Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout, bool is_led);
+  // Of all levels if none is given.
+  void forget_pages(std::optional<Index::Level> below);
+  Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, const Agenda::Entry& entry, bool is_led);
   Result<> save();
   void publish(Index index);
 
@@ -71,8 +73,9 @@ class TableSums {
   std::atomic<std::uint64_t> size_bytes_ = 0;
   std::once_flag loaded_;
 
-  std::mutex making_;                                      // Guards the next few.
-  absl::btree_map<std::uint64_t, std::uint64_t> on_disk_;  // The sizes of the files, by number.
+  std::mutex making_;                                                   // Guards the next few.
+  absl::btree_map<std::uint64_t, std::uint64_t> on_disk_;               // The sizes of the files, by number.
+  std::vector<std::pair<Index::Level, std::shared_ptr<File>>> cached_;  // Written as a follower, and still open.
   std::uint64_t last_number_ = 0;
   std::uint32_t unsaved_ = 0;              // Changes that the index on the disk lacks.
   std::optional<std::uint64_t> done_for_;  // A hash of all that the last step, if it was done, depended on.
