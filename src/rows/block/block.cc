@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kMissingFileGrace = 2s;
 // About three edges of windows. A follower has had fewer for a correction or a rehearsal.
 constexpr std::uint32_t kStripReadsInUse = 12;
+constexpr std::size_t kCountBytes = 16;  // make_shared puts the reference counts just before the object.
 
 thread_local std::uint64_t reads = 0;
 
@@ -110,6 +111,16 @@ std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {
   return slot->second.part;
 }
 
+void Block::prefetch_parts(std::span<const PartId> ids) const {
+  constexpr std::size_t kHeadBytes = 128;
+  const std::lock_guard lock(mutex_);
+  for (const PartId id : ids) parts_.prefetch(id);
+  for (const PartId id : ids) {
+    if (const auto slot = parts_.find(id); slot != parts_.end())
+      rows::prefetch(static_cast<const std::byte*>(slot->second.part.get()) - kCountBytes, kCountBytes + kHeadBytes);
+  }
+}
+
 void Block::keep_part(PartId id, std::shared_ptr<const void> part, std::size_t size_bytes) const {
   std::unique_lock lock(mutex_);
   if (!parts_.try_emplace(id, std::move(part)).second) return;
@@ -156,7 +167,6 @@ std::shared_ptr<CachedBlock> Block::cached() const {
 }
 
 void Block::prefetch_cached() const {
-  constexpr std::size_t kCountBytes = 16;  // make_shared puts the reference counts just before the object.
   const std::byte* hint = cached_hint_.load(std::memory_order_relaxed);
   if (hint != nullptr) rows::prefetch(hint - kCountBytes, kCountBytes + CachedBlock::kHotBytes);
 }

@@ -63,6 +63,8 @@ class Block : public std::enable_shared_from_this<Block> {
   std::shared_ptr<const T> find(PartId id, Use use = Use::marking) const {
     return std::static_pointer_cast<const T>(find_part(id, use));
   }
+  // A hint to the CPU. Each find() would otherwise wait for memory three times in a row.
+  void prefetch_parts(std::span<const PartId> ids) const;
   // Puts a part into the cache, which counts its memory for as long as anyone holds it.
   template <class T>
   std::shared_ptr<const T> keep(PartId id, T value, std::size_t size_bytes) const {

@@ -52,8 +52,7 @@ Result<Located> BlockReader::locate(Range window) {
   if (!position || window.contains(summary.order)) return Located{{0, summary.rows}, {0, summary.rows}};
   const auto map = TH_TRY(map_of(*position));
   const auto strip_with_cut = [&](std::int64_t order) {
-    const auto strips = static_cast<std::uint32_t>(map->firsts.size());
-    const std::uint32_t after = std::max(first_reaching(map->firsts, {0, strips}, order), 1U);
+    const std::uint32_t after = std::max(strips_before(*map, order), 1U);
     return rows_of({after - 1, after});
   };
   const Run first = window.min > summary.order.min ? strip_with_cut(window.min) : Run();
@@ -79,9 +78,7 @@ Result<Run> BlockReader::will_cut(Range window) {
   if (!position || !window.overlaps(summary.order)) return run;
   const auto near = [this, position = *position](std::int64_t order) -> Result<std::uint32_t> {
     if (const auto row = block_.recall_cut(order)) return *row;
-    const std::vector<std::int64_t>& firsts = TH_TRY(open_column(position))->map->firsts;
-    const std::uint32_t after =
-        std::max(first_reaching(firsts, {0, static_cast<std::uint32_t>(firsts.size())}, order), 1U);
+    const std::uint32_t after = std::max(strips_before(*TH_TRY(open_column(position))->map, order), 1U);
     const Run strip = rows_of({after - 1, after});
     TH_TRY(will_read(position, strip));
     return strip.begin;
@@ -101,11 +98,30 @@ Result<> BlockReader::will_read(std::uint32_t position, Run rows) {
   return {};
 }
 
+void BlockReader::prefetch_maps(std::span<const std::uint32_t> positions) const {
+  absl::InlinedVector<PartId, 16> ids{{PartKind::map, block_.shape().order.value_or(0)}};
+  for (const std::uint32_t position : positions)
+    ids.insert(ids.end(), {{PartKind::map, position}, {PartKind::dictionary, position}});
+  block_.prefetch_parts(ids);
+}
+
+Result<> BlockReader::prefetch_place(std::uint32_t position, std::uint32_t row) {
+  prefetch(&TH_TRY(open_column(position))->map->values[row / kStripRows], 3 * sizeof(Extent));
+  return {};
+}
+
+// How many strips start below this order, which is above the block's lowest and at most its highest.
+std::uint32_t BlockReader::strips_before(const StripMap& orders, std::int64_t order) const {
+  const Packed firsts{reinterpret_cast<const std::byte*>(orders.firsts.data()), 0, sizeof order};
+  return Search{{0, static_cast<std::uint32_t>(orders.firsts.size())}, block_.summary().order, order}.finish(firsts);
+}
+
 // The first row whose order is at least this, which is above the block's lowest and at most its highest.
 Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64_t order) {
   if (const auto row = block_.recall_cut(order)) return *row;
-  const std::vector<std::int64_t>& firsts = TH_TRY(open_column(position))->map->firsts;
-  const std::uint32_t after = first_reaching(firsts, {0, static_cast<std::uint32_t>(firsts.size())}, order);
+  const StripMap& map = *TH_TRY(open_column(position))->map;
+  const std::vector<std::int64_t>& firsts = map.firsts;
+  const std::uint32_t after = strips_before(map, order);
   if (after == 0) return 0;
   const PartId id{PartKind::strip, position, after - 1};
   Page strip = find(id);

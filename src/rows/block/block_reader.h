@@ -62,6 +62,10 @@ class BlockReader {
   Result<Run> will_cut(Range window);
   Result<> will_read(std::uint32_t position, Run rows);
 
+  // Hints to the CPU: for the maps of these columns and of the order column, and then for the place of a row in one.
+  void prefetch_maps(std::span<const std::uint32_t> positions) const;
+  Result<> prefetch_place(std::uint32_t position, std::uint32_t row);
+
   // It belongs to a long scan, and from now on marks nothing in the cache as used.
   void pass_by() { use_ = Use::in_passing; }
   Result<> read_stored(std::uint32_t position, Run rows, StoredStrips& into);
@@ -90,6 +94,7 @@ class BlockReader {
   };
 
   Run rows_of(Run strips) const;
+  std::uint32_t strips_before(const StripMap& orders, std::int64_t order) const;
   Result<std::uint32_t> first_from(std::uint32_t position, std::int64_t order);
   Result<const Opened*> open_column(std::uint32_t position);
   Result<std::shared_ptr<const StripMap>> map_of(std::uint32_t position);

@@ -31,6 +31,9 @@ Result<> PageWalk::fetch(const Block& block, Run rows, Range window, std::span<c
   const auto [inner, outer] = TH_TRY(reader_->locate(window));
   rows = rows & outer;
   if (rows.size() == 0) return {};
+  for (const std::uint32_t position : positions) {
+    if (position < summary_->columns) TH_TRY(unless_missed(reader_->prefetch_place(position, rows.begin)));
+  }
   // An end of the window that lies beyond the rows needs no search.
   if (inner.size() > 0 && inner.begin <= rows.begin) window.min = Range::all().min;
   if (inner.size() > 0 && inner.end >= rows.end) window.max = Range::all().max;

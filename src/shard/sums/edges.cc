@@ -32,7 +32,9 @@ Result<std::optional<rows::Located>> Edges::locate(const rows::Block& block, row
     const rows::Run within = TH_TRY(reader.rows_within(window));
     return rows::Located{within, within};
   };
-  const Result<rows::Located> located = block.summary().rows <= kMostRowsCutExactly ? exactly() : reader.locate(window);
+  const bool is_small = block.summary().rows <= kMostRowsCutExactly;
+  if (!is_small && !window.contains(block.summary().order)) reader.prefetch_maps(scan_->positions());
+  const Result<rows::Located> located = is_small ? exactly() : reader.locate(window);
   TH_TRY(rows::unless_missed(located));
   return located ? std::optional(*located) : std::nullopt;
 }
