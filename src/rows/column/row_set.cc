@@ -30,6 +30,15 @@ void RowSet::list(std::uint32_t first, std::vector<std::uint32_t>& rows) const {
                [&](std::uint32_t row) { rows.push_back(first + row); });
 }
 
+std::vector<std::uint32_t> RowSet::beyond(const RowSet& other) const {
+  std::vector<std::uint32_t> rows;
+  for (std::uint32_t at = 0; at < words_.size(); ++at) {
+    for (std::uint64_t bits = words_[at] & ~other.word(at); bits != 0; bits &= bits - 1)
+      rows.push_back(at * 64 + std::countr_zero(bits));
+  }
+  return rows;
+}
+
 std::vector<std::uint32_t> RowSet::stretches() const {
   std::vector<std::uint32_t> lengths;
   std::uint32_t end = 0;

@@ -34,6 +34,8 @@ class RowSet {
 
   // Appends `first` plus each member.
   void list(std::uint32_t first, std::vector<std::uint32_t>& rows) const;
+  // Its members that the other set lacks, ascending.
+  std::vector<std::uint32_t> beyond(const RowSet& other) const;
   // The lengths of the gaps between members and of the stretches of members, in turn.
   std::vector<std::uint32_t> stretches() const;
   // The reverse. False if they pass `rows`.

@@ -27,21 +27,17 @@ struct Sizes {
   std::uint32_t expired_rows;  // 256. Fewer at the start of a block are copied like any others.
 };
 
-std::vector<std::uint32_t> dead_from(const rows::RowSet& dead, std::uint32_t first_row) {
-  std::vector<std::uint32_t> listed;
-  dead.list(0, listed);
-  listed.erase(listed.begin(), std::ranges::lower_bound(listed, first_row));
-  return listed;
-}
+constexpr std::size_t kMostKnown = 64;
 
 }  // namespace
 
 // Makes the delta of a layout from that of any other.
 class DeltaMaker {
  public:
-  DeltaMaker(const std::shared_ptr<const rows::Layout>& layout, const Delta& base, rows::Misses* misses)
-      : layout_(*layout), base_(base), misses_(misses), delta_(std::make_shared<Delta>()) {
-    delta_->layout_ = layout;
+  DeltaMaker(const rows::TableVersion& version, const Delta& base, rows::Misses* misses)
+      : layout_(*version.layout), base_(base), misses_(misses), delta_(std::make_shared<Delta>()) {
+    delta_->layout_ = version.layout;
+    delta_->position_ = version.position;
     delta_->positions_ = base.positions_;
   }
 
@@ -60,6 +56,7 @@ class DeltaMaker {
  private:
   struct Candidate {
     const Segment* segment;
+    const Delta::Source* known;  // In the base, or null.
     std::uint32_t first_row;
     std::uint32_t dead_rows;  // From that one on.
   };
@@ -86,21 +83,27 @@ class DeltaMaker {
     std::vector<Candidate> candidates;
     for (const Segment& segment : layout_.segments) {
       if (!segment.dead) continue;
+      const Delta::Source* const known = source_in(base_, segment.block.get());
+      // This spares a look at the rows of every block.
+      if (known != nullptr && known->dead == segment.dead) {
+        candidates.push_back({&segment, known, known->first_row, known->copied_rows});
+        continue;
+      }
       const std::uint32_t gap = segment.dead->first_gap();
       const std::uint32_t first_row = gap >= sizes().expired_rows ? gap : 0;
-      candidates.push_back({&segment, first_row, segment.dead->size() - first_row});
+      candidates.push_back({&segment, known, first_row, segment.dead->size() - first_row});
     }
     std::ranges::stable_sort(candidates, {}, &Candidate::dead_rows);
     return candidates;
   }
 
   Result<> take(const Candidate& candidate) {
-    const auto [segment, first_row, dead_rows] = candidate;
+    const auto [segment, known, first_row, dead_rows] = candidate;
     const bool fits = segment->rows > sizes().scanned_rows && copied_rows_ + dead_rows <= most_copied_rows();
     const bool is_copied = dead_rows == 0 || (fits && TH_TRY(read_new_rows(candidate)));
     if (is_copied) {
       copied_rows_ += dead_rows;
-      delta_->sources_.push_back({segment->block.get(), segment->block, segment->dead, first_row});
+      delta_->sources_.push_back({segment->block.get(), segment->block, segment->dead, first_row, dead_rows});
     }
     if (first_row > 0) TH_PROBE("sums.expired_rows_cut");
     if (!is_copied || first_row > 0) {
@@ -114,12 +117,13 @@ class DeltaMaker {
   // Those that the base lacks. False if a call has read its share.
   Result<bool> read_new_rows(const Candidate& candidate) {
     const Block& block = *candidate.segment->block;
-    const Delta::Source* known = source_in(base_, &block);
-    if (known != nullptr && known->dead == candidate.segment->dead && known->first_row == candidate.first_row)
-      return true;
+    const Delta::Source* const known = candidate.known;
+    if (known != nullptr && known->dead == candidate.segment->dead) return true;
     if (misses_ != nullptr && fresh_.origins.size() >= sizes().recent_rows) return delta_->is_complete_ = false;
-    std::vector<std::uint32_t> listed = dead_from(*candidate.segment->dead, candidate.first_row);
-    std::erase_if(listed, [known](std::uint32_t row) { return copies(known, row); });
+    const rows::RowSet none;
+    const bool has_all_known = known != nullptr && known->first_row <= candidate.first_row;
+    std::vector<std::uint32_t> listed = candidate.segment->dead->beyond(has_all_known ? *known->dead : none);
+    std::erase_if(listed, [&](std::uint32_t row) { return row < candidate.first_row || copies(known, row); });
     TH_TRY(read(block, listed, fresh_));
     for (const std::uint32_t row : listed) fresh_.origins.push_back({&block, row});
     return true;
@@ -163,10 +167,11 @@ class DeltaMaker {
 
   Result<> make_copies() {
     const auto rows_of = [](const auto& copies) { return copies ? copies->origins.size() : 0; };
-    const std::vector<std::uint32_t> settled = still_dead(base_.settled_.get());
     const std::vector<std::uint32_t> recent = still_dead(base_.recent_.get());
-    TH_CHECK(settled.size() + recent.size() + fresh_.origins.size() == copied_rows_);
-    if (settled.size() < rows_of(base_.settled_) || recent.size() + fresh_.origins.size() > sizes().recent_rows) {
+    const std::size_t unsettled_rows = recent.size() + fresh_.origins.size();
+    if (unsettled_rows + rows_of(base_.settled_) != copied_rows_ || unsettled_rows > sizes().recent_rows) {
+      const std::vector<std::uint32_t> settled = still_dead(base_.settled_.get());
+      TH_CHECK(settled.size() + unsettled_rows == copied_rows_);
       TH_PROBE("sums.dead_rows_settled");
       TH_TRY(take_over(base_.settled_.get(), settled));
       TH_TRY(take_over(base_.recent_.get(), recent));
@@ -224,40 +229,46 @@ Delta::Term Delta::term(const rows::Layout& layout, std::size_t segment) const {
   return {segment, {0, layout.segments[segment].rows}};
 }
 
+std::shared_ptr<const Delta> Changes::nearest(const rows::TableVersion& version,
+                                              std::span<const std::uint32_t> positions) {
+  const std::lock_guard lock(mutex_);
+  const std::span<const std::uint32_t> copied = known_.empty() ? positions.first(0) : known_.back()->positions_;
+  const std::uint32_t columns = version.layout->shape->columns();
+  if (!known_.empty() && std::ranges::all_of(positions, [&](auto at) { return contains(copied, at); }) &&
+      (copied.empty() || copied.back() < columns)) {
+    const std::weak_ptr<const rows::Layout> layout = version.layout;
+    return *std::ranges::min_element(known_.rbegin(), known_.rend(), {}, [&](const auto& delta) {
+      const auto [low, high] = std::minmax(delta->position_, version.position);
+      return delta->is_of(layout) ? 0 : high - low + 1;
+    });
+  }
+  auto blank = std::make_shared<Delta>();
+  for (std::uint32_t at = 0; at < columns; ++at) {
+    if (contains(positions, at) || contains(copied, at)) blank->positions_.push_back(at);
+  }
+  return blank;
+}
+
+void Changes::remember(std::shared_ptr<const Delta> delta) {
+  const std::lock_guard lock(mutex_);
+  if (!known_.empty() && known_.back()->positions_.size() > delta->positions_.size()) return;
+  std::erase_if(known_, [&](const auto& old) {
+    return old->layout_.expired() || old->is_of(delta->layout_) || old->positions_ != delta->positions_;
+  });
+  if (known_.size() == kMostKnown) known_.erase(known_.begin());
+  known_.push_back(std::move(delta));
+}
+
 Result<std::shared_ptr<const Delta>> Changes::at(const rows::TableVersion& version, std::span<const ColumnId> columns,
                                                  rows::Misses* misses) {
   const rows::Shape& shape = *version.layout->shape;
   absl::InlinedVector<std::uint32_t, 16> positions;
   if (shape.order) positions.push_back(*shape.order);
   for (const ColumnId id : columns) positions.push_back(TH_TRY(rows::position_of(shape, id)));
-  const auto has_columns = [&](const Delta& delta) {
-    return std::ranges::all_of(positions, [&](auto at) { return std::ranges::binary_search(delta.positions_, at); });
-  };
-  const auto is_of_layout = [&](const Delta& delta) {
-    return !delta.layout_.owner_before(version.layout) && !version.layout.owner_before(delta.layout_);
-  };
-
-  std::unique_lock lock(mutex_);
-  if (misses == nullptr) previous_ = nullptr;
-  for (const auto* known : {&latest_, &previous_}) {
-    if (*known && (*known)->is_complete_ && is_of_layout(**known) && has_columns(**known)) return *known;
-  }
-  std::shared_ptr<const Delta> base = latest_;
-  lock.unlock();
-
-  if (!base || !has_columns(*base) || (!base->positions_.empty() && base->positions_.back() >= shape.columns())) {
-    auto blank = std::make_shared<Delta>();
-    if (base) positions.insert(positions.end(), base->positions_.begin(), base->positions_.end());
-    for (std::uint32_t at = 0; at < shape.columns(); ++at) {
-      if (contains(positions, at)) blank->positions_.push_back(at);
-    }
-    base = std::move(blank);
-  }
-  auto delta = TH_TRY(DeltaMaker(version.layout, *base, misses).run());
-  if (!delta) return nullptr;
-  lock.lock();
-  previous_ = misses != nullptr ? latest_ : nullptr;
-  latest_ = delta;
+  std::shared_ptr<const Delta> delta = nearest(version, positions);
+  const bool is_known = delta->is_complete_ && delta->is_of(version.layout);
+  if (!is_known) delta = TH_TRY(DeltaMaker(version, *delta, misses).run());
+  if (delta && (!is_known || misses == nullptr)) remember(delta);
   return delta;
 }
 

@@ -41,6 +41,7 @@ class Delta {
     std::weak_ptr<const rows::Block> keeps_address;
     rows::DeadRows dead;
     std::uint32_t first_row = 0;  // Its dead rows from this one on are copied.
+    std::uint32_t copied_rows = 0;
   };
   struct Origin {
     const rows::Block* block = nullptr;
@@ -52,8 +53,13 @@ class Delta {
     rows::Charge charge;
   };
 
+  bool is_of(const std::weak_ptr<const rows::Layout>& layout) const {
+    return !layout_.owner_before(layout) && !layout.owner_before(layout_);
+  }
+
   // It keeps no block alive, so that it holds up no purge.
   std::weak_ptr<const rows::Layout> layout_;
+  std::uint64_t position_ = 0;             // In the journal, of some version with that layout.
   std::vector<std::uint32_t> positions_;   // Of the copied columns, ascending.
   bool is_complete_ = true;                // Otherwise a later one copies more.
   std::vector<Source> sources_;            // By address.
@@ -76,9 +82,13 @@ class Changes {
                                           rows::Misses* misses);
 
  private:
+  // The one of the version's layout, or else the best to make that from. It has these columns.
+  std::shared_ptr<const Delta> nearest(const rows::TableVersion& version, std::span<const std::uint32_t> positions);
+  void remember(std::shared_ptr<const Delta> delta);
+
   std::mutex mutex_;
-  std::shared_ptr<const Delta> latest_;
-  std::shared_ptr<const Delta> previous_;  // For calls that were fenced before the last write.
+  // Calls that wait in a queue were fenced at many versions. All have the same columns, and the latest is last.
+  std::vector<std::shared_ptr<const Delta>> known_;
 };
 
 }  // namespace th::sums

@@ -10,16 +10,16 @@ namespace {
 
 using Level = Index::Level;
 
-Part part_of(const Index& index, const rows::Block& block, const rows::RowSet* dead) {
+Part part_of(const Index& index, const rows::Block& block, std::size_t segment = 0) {
   const rows::BlockSummary& summary = block.summary();
   return {.node = index.find(Level::block, summary.sum),
           .block = &block,
-          .dead = dead,
           .orders = summary.order,
           .rows = summary.rows,
+          .segment = static_cast<std::uint32_t>(segment),
           .is_tiny = !Agenda::is_summed(block, block.home()->env.limits.block_rows),
           .is_whole = true,
-          .is_clean = dead == nullptr};
+          .is_clean = true};
 }
 
 // Moves each of `parts` under the node of this level that names it. The others stay beside those nodes.
@@ -29,15 +29,13 @@ std::vector<Part> gather(const Index& index, Level level, std::vector<Part> part
   for (Part& part : parts) unclaimed.try_emplace(name_of(part), &part);
   std::vector<Part> above;
   for (const auto& [name, node] : index.at(level)) {
-    Part own{.node = node.get(), .level = level, .is_whole = true, .is_clean = true};
+    Part own{.node = node.get(), .level = level};
     own.members.reserve(node->members.size());
     for (const std::uint64_t member_name : node->members) {
       const auto found = unclaimed.extract(member_name);
       const Part& member = own.members.emplace_back(found ? std::exchange(*found.mapped(), {}) : Part());
       own.orders = own.orders | member.orders;
       own.rows += member.rows;
-      own.is_whole &= member.is_whole;
-      own.is_clean &= member.is_clean;
     }
     if (own.rows > 0) above.push_back(std::move(own));
   }
@@ -47,21 +45,40 @@ std::vector<Part> gather(const Index& index, Level level, std::vector<Part> part
   return above;
 }
 
+std::vector<Part> match(const Index& index, const rows::Layout& layout) {
+  std::vector<Part> blocks;
+  blocks.reserve(layout.segments.size());
+  for (const rows::Segment& each : layout.segments) blocks.push_back(part_of(index, *each.block, blocks.size()));
+  return gather(index, Level::crown, gather(index, Level::stretch, std::move(blocks)));
+}
+
+// Sets all that may differ between layouts whose blocks have the same contents.
+void mark_dead_rows(Part& part, const rows::Layout& layout, const Delta& delta) {
+  if (part.block == nullptr) {
+    for (Part& member : part.members) mark_dead_rows(member, layout, delta);
+    part.is_whole = part.rows > 0 && std::ranges::all_of(part.members, &Part::is_whole);
+    part.is_clean = part.rows > 0 && std::ranges::all_of(part.members, &Part::is_clean);
+    return;
+  }
+  const rows::Segment& segment = layout.segments.at(part.segment);
+  const Delta::Term term = delta.term(layout, part.segment);
+  part.block = segment.block.get();
+  part.dead = segment.dead.get();
+  part.first_row = term.rows.begin;
+  part.is_scanned = term.dead != nullptr;
+  part.is_whole = part.first_row == 0 && !part.is_scanned;
+  part.is_clean = part.dead == nullptr;
+}
+
 }  // namespace
 
 Cover::Cover(std::shared_ptr<const Index> known, const std::shared_ptr<const rows::Layout>& blocks,
-             std::shared_ptr<const Delta> changes)
-    : index(std::move(known)), layout(blocks), delta(std::move(changes)) {
-  parts.reserve(blocks->segments.size());
-  for (const rows::Segment& each : blocks->segments) parts.push_back(part_of(*index, *each.block, each.dead.get()));
-  for (const Delta::Term& term : delta->odd_terms()) {
-    Part& part = parts[term.segment];
-    part.first_row = term.rows.begin;
-    part.is_scanned = term.dead != nullptr;
-    part.is_whole = part.is_clean = false;
-  }
-  parts = gather(*index, Level::crown, gather(*index, Level::stretch, std::move(parts)));
-  for (const auto& block : delta->removed()) removed.push_back(part_of(*index, *block, nullptr));
+             std::shared_ptr<const Delta> changes, const Cover* earlier)
+    : index(std::move(known)), layout(blocks), delta(std::move(changes)), blocks_hash(blocks->blocks_hash) {
+  const bool is_matched = earlier != nullptr && earlier->index == index && earlier->blocks_hash == blocks_hash;
+  parts = is_matched ? earlier->parts : match(*index, *blocks);
+  for (Part& part : parts) mark_dead_rows(part, *blocks, *delta);
+  for (const auto& block : delta->removed()) removed.push_back(part_of(*index, *block));
 }
 
 }  // namespace th::sums

@@ -13,6 +13,7 @@ struct Part {
   std::vector<Part> members;
   rows::Range orders;
   std::uint64_t rows = 0;
+  std::uint32_t segment = 0;    // Of a block, in the layout.
   std::uint32_t first_row = 0;  // Of a block. Those before it have expired.
   Index::Level level = Index::Level::block;
   bool is_tiny = false;     // Too small for sums.
@@ -23,12 +24,14 @@ struct Part {
 
 // An index, matched to one layout of its table. Each block of the layout is in it once. Immutable.
 struct Cover {
+  // `earlier` may be null. It spares the matching if only dead rows differ, as they do after a correction.
   Cover(std::shared_ptr<const Index> known, const std::shared_ptr<const rows::Layout>& blocks,
-        std::shared_ptr<const Delta> changes);
+        std::shared_ptr<const Delta> changes, const Cover* earlier = nullptr);
 
   std::shared_ptr<const Index> index;
   std::weak_ptr<const rows::Layout> layout;  // Whoever uses the parts holds it. A purge waits until nobody does.
   std::shared_ptr<const Delta> delta;
+  std::uint64_t blocks_hash;  // Of the layout.
   std::vector<Part> parts;
   std::vector<Part> removed;  // The copies of dead rows.
 };

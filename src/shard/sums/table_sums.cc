@@ -58,8 +58,9 @@ Result<std::shared_ptr<const Cover>> TableSums::cover(const rows::TableVersion& 
   if (cover_ && cover_->delta == delta && cover_->layout.lock() == version.layout && cover_->index == index_)
     return cover_;
   std::shared_ptr<const Index> index = index_;
+  const std::shared_ptr<const Cover> earlier = cover_;
   lock.unlock();
-  auto cover = std::make_shared<const Cover>(std::move(index), version.layout, std::move(delta));
+  auto cover = std::make_shared<const Cover>(std::move(index), version.layout, std::move(delta), earlier.get());
   std::shared_ptr<const Cover> outdated = cover;
   lock.lock();
   cover_.swap(outdated);
@@ -128,7 +129,8 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   Columns columns;
   for (const Recipe& recipe : recipes) add_columns(recipe.job().inputs[0], columns);
   const std::shared_ptr<const Delta> delta = TH_TRY(changes_.at(version, columns, nullptr));
-  if (const std::lock_guard guard(mutex_); cover_ && cover_->delta != delta) cover_ = nullptr;
+  if (const std::lock_guard guard(mutex_); cover_ && cover_->blocks_hash != version.layout->blocks_hash)
+    cover_ = nullptr;
   // Most new layouts differ only in their dead rows.
   std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
                                       static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));
