@@ -12,6 +12,8 @@
 namespace th::sums {
 namespace {
 
+constexpr std::size_t kMostCovers = 32;
+
 using Level = Index::Level;
 
 constexpr std::uint32_t kFormat = 1;
@@ -44,10 +46,17 @@ std::shared_ptr<const Index> TableSums::index() const {
 // The old index and cover are freed outside the lock.
 void TableSums::publish(Index index) {
   auto shared = std::make_shared<const Index>(std::move(index));
-  std::shared_ptr<const Cover> outdated;
+  std::vector<std::shared_ptr<const Cover>> outdated;
   const std::lock_guard lock(mutex_);
   index_.swap(shared);
-  cover_.swap(outdated);
+  covers_.swap(outdated);
+}
+
+// They hold copies of dead rows, which a purge may have removed.
+void TableSums::forget_covers(const rows::Layout& latest) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(covers_,
+                [&](const auto& known) { return known->layout.expired() && known->blocks_hash != latest.blocks_hash; });
 }
 
 Result<std::shared_ptr<const Cover>> TableSums::cover(const rows::TableVersion& version,
@@ -55,16 +64,19 @@ Result<std::shared_ptr<const Cover>> TableSums::cover(const rows::TableVersion& 
   std::shared_ptr<const Delta> delta = TH_TRY(changes_.at(version, columns, &misses));
   if (!delta) return nullptr;
   std::unique_lock lock(mutex_);
-  if (cover_ && cover_->delta == delta && cover_->layout.lock() == version.layout && cover_->index == index_)
-    return cover_;
+  std::shared_ptr<const Cover> earlier;
+  for (const auto& known : covers_) {
+    if (known->delta == delta) return known;
+    if (known->blocks_hash == version.layout->blocks_hash) earlier = known;
+  }
   std::shared_ptr<const Index> index = index_;
-  const std::shared_ptr<const Cover> earlier = cover_;
   lock.unlock();
   auto cover = std::make_shared<const Cover>(std::move(index), version.layout, std::move(delta), earlier.get());
-  std::shared_ptr<const Cover> outdated = cover;
   lock.lock();
-  cover_.swap(outdated);
-  lock.unlock();
+  if (cover->index != index_) return cover;
+  std::erase_if(covers_, [](const auto& known) { return known->layout.expired(); });
+  if (covers_.size() == kMostCovers) covers_.erase(covers_.begin());
+  covers_.push_back(cover);
   return cover;
 }
 
@@ -129,8 +141,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   Columns columns;
   for (const Recipe& recipe : recipes) add_columns(recipe.job().inputs[0], columns);
   const std::shared_ptr<const Delta> delta = TH_TRY(changes_.at(version, columns, nullptr));
-  if (const std::lock_guard guard(mutex_); cover_ && cover_->blocks_hash != version.layout->blocks_hash)
-    cover_ = nullptr;
+  forget_covers(*version.layout);
   // Most new layouts differ only in their dead rows.
   std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
                                       static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));

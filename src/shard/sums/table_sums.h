@@ -51,6 +51,7 @@ class TableSums {
   std::uint64_t size_bytes() const { return size_bytes_; }
 
  private:
+  void forget_covers(const rows::Layout& latest);
   friend class Shelf;
 
   void load_once();
@@ -83,7 +84,8 @@ class TableSums {
 
   mutable std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<const Index> index_ = std::make_shared<const Index>();
-  std::shared_ptr<const Cover> cover_;
+  // Of that index, with the latest last. Calls that wait in a queue were fenced at many versions.
+  std::vector<std::shared_ptr<const Cover>> covers_;
 };
 
 }  // namespace th::sums
