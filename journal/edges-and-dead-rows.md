@@ -34,16 +34,32 @@ We built only the last. Sums count every row of a block, so they are a function 
 | A correction, which is paid once: at 3.3 a second, 0.02% of a core | 61 µs |
 | From nothing, with the files in the page cache | 31 ms |
 
+The first two lines are from before the changes of the next section.
+
+## Sixty times the corrections
+
+We had taken a delta's cost as paid once. Then we ran `share` on one core at 1,500 calls, 4,000 new rows and 200 corrections a second. Once calls queued, they were fenced at many versions and came in any order. Only two deltas and one
+cover were kept, so most calls made both anew, each from all dead rows and all blocks, which made the queue longer.
+
+| Single runs, as shares of the user time of orders from sums | Deltas | Covers | On time |
+|---|---|---|---|
+| At first | 40% | 14% | 20% |
+| A delta is kept while any call holds its layout, and is made from the nearest one. Unchanged blocks are not looked into, and a count shows that the large copy has lost no row. A cover is copied and patched if only dead rows differ (timed together) | 7% | 19% | 52% |
+| Covers are kept in the same way | 10% together | | 54% |
+
+No checked answer was wrong. The last column proves little: the machine's load was 50 to 65, and each run began without sums and may still have been making them.
+
 ## Reads that never wait
 
 `File::read_cached` is `preadv2` with `RWF_NOWAIT`, which also starts the disk. An edge is located to a strip by its block's map, so the read of the order column and those of the other columns do not depend on each other.
-A block that was never read needs up to four rounds: its head, the maps, a dictionary, and the strips. A file system that refuses the flag makes every read a miss, which costs time and nothing else.
+A block that was never read needs three rounds: its head, the maps, and the strips with any dictionary. At first it took five, one for each read that a reader happened to make first. A file system that refuses the flag makes every read a miss, which costs time and nothing else.
 
 Edges are *portions* of one scan, so that the rows of one sign share chunks, and one run of the function serves all partitions.
 
-Linux cuts `FADV_WILLNEED` to the larger of the disk's read-ahead and its largest request, so a hint for a block of 2.5 MB may have fetched only its first 128 KiB. Hints are now given in pieces of that size.
+Linux cuts `FADV_WILLNEED` to the larger of the disk's read-ahead and its largest request, so a hint for a block of 2.5 MB may have fetched only its first 128 KiB. Hints are now given in pieces of that size. Our disk reads 8 MiB ahead: one hint for 16 MiB fetched half of them, and the pieces fetched all.
 
 ## Not done
 
+- An edge takes one read for each column and one for its times. Only rows in groups would make that fewer.
 - The copies are not stored. A restart reads each dead row again, and scans its block until then.
 - Opening a block's file can still wait for the disk, if its folder has left the cache.

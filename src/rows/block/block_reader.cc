@@ -105,6 +105,13 @@ void BlockReader::prefetch_maps(std::span<const std::uint32_t> positions) const 
   block_.prefetch_parts(ids);
 }
 
+Result<> BlockReader::ask_for_maps(std::span<const std::uint32_t> positions) {
+  for (const std::uint32_t position : positions) {
+    if (position < block_.summary().columns) TH_TRY(unless_missed(map_of(position)));
+  }
+  return {};
+}
+
 Result<> BlockReader::prefetch_place(std::uint32_t position, std::uint32_t row) {
   prefetch(&TH_TRY(open_column(position))->map->values[row / kStripRows], 3 * sizeof(Extent));
   return {};
@@ -150,10 +157,17 @@ Result<const BlockReader::Opened*> BlockReader::open_column(std::uint32_t positi
 Result<> BlockReader::read_stored(std::uint32_t position, Run rows, StoredStrips& into) {
   into.rows = {};
   block_.strip_reads_.fetch_add(1, std::memory_order_relaxed);
-  const StripMap& map = *TH_TRY(open_column(position))->map;
+  // Only the map decides what else is read, so the other misses all come in one round.
+  const Result<const Opened*> opened = open_column(position);
+  TH_TRY(unless_missed(opened));
+  const std::shared_ptr<const StripMap> unopened = opened ? nullptr : TH_TRY(map_of(position));
+  const StripMap& map = opened ? *(*opened)->map : *unopened;
   const Run strips{rows.begin / kStripRows, (rows.end + kStripRows - 1) / kStripRows};
-  into.values = TH_TRY(read_extents(position, map, map.values, strips, into.value_storage));
+  const Result<std::string_view> values = read_extents(position, map, map.values, strips, into.value_storage);
+  TH_TRY(unless_missed(values));
   if (!map.nulls.empty()) into.nulls = TH_TRY(read_extents(position, map, map.nulls, strips, into.null_storage));
+  if (!opened || !values) return missed();
+  into.values = *values;
   into.position = position;
   into.rows = rows_of(strips);
   return {};

@@ -62,6 +62,8 @@ class BlockReader {
   Result<Run> will_cut(Range window);
   Result<> will_read(std::uint32_t position, Run rows);
 
+  // After locate() has missed, so that these come in the same round.
+  Result<> ask_for_maps(std::span<const std::uint32_t> positions);
   // Hints to the CPU: for the maps of these columns and of the order column, and then for the place of a row in one.
   void prefetch_maps(std::span<const std::uint32_t> positions) const;
   Result<> prefetch_place(std::uint32_t position, std::uint32_t row);

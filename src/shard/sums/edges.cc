@@ -36,6 +36,7 @@ Result<std::optional<rows::Located>> Edges::locate(const rows::Block& block, row
   if (!is_small && !window.contains(block.summary().order)) reader.prefetch_maps(scan_->positions());
   const Result<rows::Located> located = is_small ? exactly() : reader.locate(window);
   TH_TRY(rows::unless_missed(located));
+  if (!located) TH_TRY(reader.ask_for_maps(scan_->positions()));
   return located ? std::optional(*located) : std::nullopt;
 }
 
