@@ -166,10 +166,11 @@ class Bench {
   }
 
   // Returns the rows before the filter.
-  double feed(const Question& question, bool are_whole) {
+  double feed(const Question& question, bool are_whole, bool is_patient = false) {
     const abi::Stage& stage = program_->manifest().stages[question.stage];
     const ScanSpec input = bind_scan(kTable, schema_, stage.inputs[0], question.filters).value();
     rows::Misses misses;
+    if (is_patient) misses.be_patient();
     sums::Edges edges(input, misses);
     for (std::uint32_t at = 0; at < kPartitions; ++at) {
       const rows::TableVersion& table = *replicas_[at].partition().version()->find(kTable);
@@ -177,10 +178,7 @@ class Bench {
       are_whole ? add_blocks(edges, at, *table.layout) : add_edges(edges, at, *table.layout);
     }
     TH_CHECK(edges.fetch());
-    if (!misses.empty()) {
-      misses.wait();
-      return feed(question, are_whole);
-    }
+    if (!misses.empty()) return feed(question, are_whole, /*is_patient=*/true);
     const Allowance allowance{env_.limits.budget_ceiling, 1h};
     Adder adder(stage, {}, allowance.budget);
     TH_CHECK(program_->run_shaped(question.stage, "", edges, adder, allowance));

@@ -1,46 +1,33 @@
 #pragma once
 
-#include <vector>
-
 #include "env/files.h"
 
 namespace th::rows {
 
-// The reads of one order, made without waiting for the disk. An attempt goes on after a miss, to find its other misses
-// too. Then a thread that may block calls wait(), and the order is attempted again. What wait() has read is kept, so
-// no read misses twice, however small the operating system's cache is. One thread at a time.
+// The reads of one attempt at an order, made without waiting for the disk. A miss starts the disk, and the attempt goes
+// on to find its other misses too. The order is attempted again a little later. One thread.
 class Misses {
  public:
-  // For a last attempt, on a thread that may block: all later reads wait, and none misses.
-  void be_patient() {
-    wait();
-    is_patient_ = true;
-  }
-  // True if it filled `out`. Errors are those of File::read(), and come only after a wait().
+  // For a last attempt, on a thread that may block: its reads wait, and none misses.
+  void be_patient() { is_patient_ = true; }
+  // True if it filled `out`. A read that fails is a miss, until a patient one gives the error of File::read().
   Result<bool> read(const std::shared_ptr<File>& file, std::uint64_t offset, std::span<char> out);
-  // Whether every read since the last wait() found its bytes.
-  bool empty() const { return waited_ == reads_.size(); }
-  void wait();
+  // Whether every read found its bytes.
+  bool empty() const { return is_empty_; }
 
  private:
-  struct Read {
-    std::shared_ptr<File> file;
-    std::uint64_t offset = 0;
-    Bytes bytes;
-    Result<> outcome;
-  };
-
-  std::vector<Read> reads_;
-  std::size_t waited_ = 0;  // How many of them were made.
+  bool is_empty_ = true;
   bool is_patient_ = false;
 };
+
+inline constexpr const char* kNotCached = "not_cached";
 
 // Readers of blocks stop at a miss with this error.
 std::unexpected<Error> missed();
 // Turns that error into success, for one who goes on to find other misses.
 template <class T>
 Result<> unless_missed(Result<T> result) {
-  if (result || result.error().reason == missed().error().reason) return {};
+  if (result || result.error().reason == kNotCached) return {};
   return std::unexpected(std::move(result.error()));
 }
 

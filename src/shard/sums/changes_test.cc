@@ -141,8 +141,10 @@ constexpr std::array kColumns{kAmount, kName};
 
 Counts ask(Changes& changes, const rows::TableVersion& version, Range window, std::int64_t least_amount) {
   const ScanSpec input{TableId(1), {kAmount, kName}, {{kAmount, abi::Compare::ge, std::vector{least_amount}}}};
-  rows::Misses misses;
-  for (int attempt = 0; attempt < 100; ++attempt, misses.wait()) {
+  constexpr int kLastAttempt = 4;
+  for (int attempt = 0; attempt <= kLastAttempt; ++attempt) {
+    rows::Misses misses;
+    if (attempt == kLastAttempt) misses.be_patient();
     const auto delta = changes.at(version, kColumns, &misses).value();
     if (!delta) continue;
     Edges edges(input, misses);
