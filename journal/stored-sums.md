@@ -32,6 +32,7 @@ Slices spent another 0-146 µs an order on their making. The prototype's figures
 | The same, class I at 500 calls/s | | All on time, 1,600 µs of workers, 1.25 parkings and 126 KB a call |
 | 100 small partitions, `recent`'s B and D at 200 calls/s, with writes | 1,755 and 1,706 µs | 3,816 and 5,131 µs |
 | From no sums at 2,000 calls/s | | 76% on time in the first 45 s, and 96% from 50 to 70 s |
+| `hot-share` (366 M rows), five families, mostly from the disk | | Made in 21 s. A fresh summary 200-290 µs and a top of merchants 290, with one parking each. 480 MiB. The top of accounts was often not proved, and a fifth of those calls were late |
 | Files | | 5.8 bytes a row, and 10.5 with the extracts of a lone host's tops |
 
 **Sheets must stay for `recent`.** Its thresholds never repeat, so they have no sums, and a scan of a hundred partitions takes 2-3 ms more.
@@ -64,6 +65,7 @@ In a top, edges are 60%. What is left to gain is fewer pieces: rows in groups (a
 | Edges of all partitions share chunks; tiny blocks are not located; small blocks get eight steps | Together, F from 172-187 to 127-145 µs, and G from 314-326 to 200-300. They were not measured apart |
 | No branch on whether a key is watched | It was 27% of the making, and then 4% of a loaded host. The source had no branch: the compiler made one |
 | Only a few orders scan while their sums are made | At 500 fresh windows a second, the first 55 s made 640 passes over a block without it, and the first 45 s 1,590 with it. On time: 6.5% and 33% |
+| A stretch is made again from the file that it replaces, and a follower's files leave the page cache | Not timed. By calculation a rewritten block took 1,300 or more small reads of 25 files, and takes 24 large ones of one file. Eight followed partitions wrote 2.8 GB through the cache |
 
 Making 51 families took 17 ms of CPU a block before the branch went, and about 12 after it: 13 s for the year, against the prototype's 4.8 s in the same hour. The prototype runs its function once and sorts the rows into bands.
 Here a function may emit any number of times for a row, so it runs once for each filter on the rows that no narrower filter had, which is about three passes. A function that emits once a row could save a quarter of the time by the profile. That is not built.
