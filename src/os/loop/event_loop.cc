@@ -9,9 +9,7 @@
 namespace th {
 namespace {
 
-constexpr Duration kNap = 2ms;
-
-thread_local bool patient_thread = false;
+thread_local Duration nap_of_thread{};  // Zero unless it is patient.
 thread_local const EventLoop* current_loop = nullptr;
 
 void run_all(std::deque<Task>& tasks) {
@@ -45,14 +43,15 @@ bool EventLoop::is_current() const { return current_loop == this; }
 
 void EventLoop::post(Task task) {
   inbox_.push(std::move(task));
-  if (patient_thread) nap_wanted_.store(true, std::memory_order_relaxed);
-  if (!patient_thread || rest_.load() == Rest::asleep) wake();
+  const bool is_patient = nap_of_thread != 0us;
+  if (is_patient) nap_until_.store(now() + nap_of_thread, std::memory_order_relaxed);
+  if (!is_patient || rest_.load() == Rest::asleep) wake();
 }
 
-void EventLoop::post_patiently() { patient_thread = true; }
+void EventLoop::post_patiently(Duration nap) { nap_of_thread = nap; }
 
 void EventLoop::hurry_patient_posts() {
-  nap_wanted_.store(false, std::memory_order_relaxed);
+  nap_until_.store({}, std::memory_order_relaxed);
   if (!inbox_.empty()) wake();
 }
 
@@ -90,10 +89,11 @@ void EventLoop::run() {
 // Returns a time by which whatever had arrived is among the ready descriptors.
 Instant EventLoop::wait() {
   const Instant before = now();
-  const Instant due = std::min({before + kLongestWait, timers_.next_due().value_or(Instant::max()), review_by_});
+  const Instant nap_until = nap_until_.load(std::memory_order_relaxed);
+  const bool nap = nap_until > before || !reviews_.empty();
+  const Instant due = std::min({nap_until > before ? nap_until : before + kLongestWait,
+                                timers_.next_due().value_or(Instant::max()), review_by_});
   Duration timeout = std::max(due - before, 0us);
-  const bool nap = nap_wanted_.exchange(false, std::memory_order_relaxed) || !reviews_.empty();
-  if (nap) timeout = std::min(timeout, kNap);
   // Set before the inbox is checked: a post() either is seen here or sees that the loop rests.
   if (timeout != 0us) rest_.store(nap ? Rest::napping : Rest::asleep);
   if (!inbox_.empty()) timeout = 0us;

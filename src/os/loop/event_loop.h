@@ -45,9 +45,9 @@ class EventLoop final : public Loop {
   void hand_to(EventLoop& other, Task task);
 
   // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So
-  // after a post from a thread that has called this, the loop naps for a millisecond, and such posts wait for the nap's
-  // end. It also naps while a review is due.
-  static void post_patiently();
+  // after a post from a thread that has called this, the loop naps for this long, and such posts wait for the nap's
+  // end, or for a turn that has another cause. It also naps while a review is due.
+  static void post_patiently(Duration nap);
   // A patient thread calls this when it runs out of work, so that a lone task is never delayed.
   void hurry_patient_posts();
 
@@ -95,7 +95,7 @@ class EventLoop final : public Loop {
   std::vector<Review> reviews_;
   Instant review_by_ = Instant::max();
   std::atomic<Rest> rest_ = Rest::awake;
-  std::atomic<bool> nap_wanted_ = false;
+  std::atomic<Instant> nap_until_;
   Duration rested_{};
   Instant last_look_;
   bool stopped_ = false;

@@ -19,8 +19,11 @@ namespace {
 constexpr Duration kRequestPatience = 2ms;
 // The results of such a batch. Two workers would only take turns in the store.
 constexpr Duration kApplyPatience = 1ms;
-// With one core, a second worker gains nothing until the kernel shares the core out, which takes about this long.
-constexpr Duration kLoneCorePatience = 2ms;
+// With one core, each wake-up of a second worker or of the loop interrupts the scan. A host's replies leave by waves,
+// which are further apart than this. See journal/background-work.md.
+constexpr Duration kLoneCorePatience = 8ms;
+// The longest that a busy worker's results wait for the loop, unless its pool has more patience.
+constexpr Duration kNap = 2ms;
 
 thread_local bool lowered_priority = false;
 
@@ -136,7 +139,7 @@ void WorkerPool::start_thread() {
 
 void WorkerPool::work(Bed& bed) {
   set_up_thread(name_.c_str(), niceness_);
-  if (lowered_priority) EventLoop::post_patiently();
+  if (lowered_priority) EventLoop::post_patiently(std::max(kNap, patience_));
   for (bool woken = true; !stopping_;) {
     bool claimed = false;
     update(3, [&](State& state) {

@@ -99,7 +99,8 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
     damage_.Increment();
     shelf_.note_damage();
   }
-  pending.worked += env_.loop.now() - began;
+  pending.tried_at = env_.loop.now();
+  pending.worked += pending.tried_at - began;
   if (!misses.empty()) return Again::after_the_disk;
   if (verdict) return *std::move(verdict);
   if (verdict.error().reason == kTooManyToOpen) return Served::too_costly;
@@ -176,8 +177,9 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
   if (std::get<Again>(verdict) == Again::after_the_making) return scan_or_wait(std::move(pending));
   TH_PROBE("sums.order_parked");
   parkings_.Increment();
-  const Duration pause = kFirstParking * (1 << pending->parkings++);
-  submit_after(pause, std::move(pending));
+  // A busy worker's verdicts reach the loop late, and then the pause needs no wake-up of its own.
+  const Instant due = pending->tried_at + kFirstParking * (1 << pending->parkings++);
+  submit_after(std::max(due - env_.loop.now(), 0us), std::move(pending));
 }
 
 // A few orders scan, and are on time. If all did, the sums would get no core and all would be late for minutes.
