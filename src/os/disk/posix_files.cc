@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "env/disk_faults.h"
+#include "os/disk/first_reads.h"
 
 namespace th {
 namespace {
@@ -21,6 +22,12 @@ constexpr std::uint64_t kBytesForAnInode = 1_MiB;
 constexpr int kMostRemovals = 100;
 // Linux cuts each hint to the disk's read-ahead or its largest request, which on many disks is no more than this.
 constexpr std::uint64_t kReadAheadBytes = 128_KiB;
+
+// Like the page cache, it is shared by all folders.
+FirstReads& first_reads() {
+  static FirstReads reads;
+  return reads;
+}
 
 class PosixFile final : public File {
  public:
@@ -51,8 +58,12 @@ class PosixFile final : public File {
   }
 
   bool read_cached(std::uint64_t offset, std::span<char> out) const override {
+    const auto [begin, end] = first_reads().mark(path_hash_, offset, offset + out.size());
+    will_read(begin, end - begin);
     const iovec whole{out.data(), out.size()};
-    return preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out);
+    if (preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out)) return true;
+    first_reads().note_miss();
+    return false;
   }
 
   Result<> write(std::uint64_t offset, std::string_view bytes) override {
@@ -92,6 +103,7 @@ class PosixFile final : public File {
  private:
   Descriptor descriptor_;
   std::string path_;
+  std::uint64_t path_hash_ = std::hash<std::string>()(path_);
   std::shared_ptr<ReadsUnderWay> reads_;
 };
 
