@@ -23,10 +23,11 @@ Result<NodeConfig> configured_over(const Limits& defaults, const NodeArguments& 
   return config;
 }
 
-// Twice, because one setting chooses the defaults that the others override.
+// Twice, because two settings choose the defaults that the others override.
 Result<NodeConfig> configured(const NodeArguments& arguments) {
-  const std::uint64_t memory_bytes = TH_TRY(configured_over({}, arguments)).memory_bytes;
-  return configured_over(limits_for_memory(memory_bytes != 0 ? memory_bytes : available_memory_bytes()), arguments);
+  const NodeConfig plain = TH_TRY(configured_over({}, arguments));
+  const std::uint64_t memory_bytes = plain.memory_bytes != 0 ? plain.memory_bytes : available_memory_bytes();
+  return configured_over(limits_for_memory(memory_bytes, plain.limits.stored_sums_percent == 100), arguments);
 }
 
 void add_setting(CLI::App& command, const Setting& setting, NodeArguments& arguments) {
