@@ -77,6 +77,10 @@ No run then made an edition by chance, but none lasted longer than a few minutes
 
 We had chosen one list so that one pass could serve all filters. The independent filters still share one.
 
+On the busiest partition nine rows in ten are one account's, so a sample's bar rested on a hundred rows. Chance raised it, and the list got 512 buckets. A survey now reads more rows by that key's share, and gives 1,024.
+On 36 M of that partition's rows, the unfiltered tops of a million rows or more that opened a bucket fell from 21% to 5%. Shorter windows there still open nearly always, and then read the large account's rows too: 3.7 ms.
+An extract of the unwatched keys alone would spare those.
+
 A local top uses the cluster's list too, where each partition's own had been planned. That keeps keys out of the files, and needs no second mechanism. It costs each record 160 sums, most of them zero.
 
 At first every filter was surveyed in all 16 periods, which by calculation read 680 M rows for two tops. A filter that has the common leaders now gets two.

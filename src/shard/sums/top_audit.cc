@@ -28,6 +28,12 @@ Period period_at(std::size_t number) {
   return {static_cast<double>(kParts - number) / kParts, static_cast<double>(kParts + 1 - number) / kParts};
 }
 
+// The part of a sample's gains that is not its heaviest key's.
+double share_of_the_rest(const KeySample& heaviest) {
+  const double most = heaviest.weights.empty() ? 0 : heaviest.weights[0].gains;
+  return most > 0 ? heaviest.other_gains / (most + heaviest.other_gains) : 1;
+}
+
 const WatchList* list_in(const TopLayout* layout, std::uint32_t tally) {
   if (layout == nullptr) return nullptr;
   const auto top = std::ranges::find(layout->tops(), tally, &TopLayout::Top::tally);
@@ -98,8 +104,13 @@ bool TopAudit::needs_own_list() const {
 
 void TopAudit::end_survey() {
   if (period_ == 0 && rarity_ == 1) is_table_small_ = is_complete_;
-  // A filter's first survey tells how rare its rows are, and may then have to be taken again.
-  const std::uint64_t rarity = read_rows_ / (matched_rows_ + 1);
+  // The first survey tells how rare the rows are that pass the filter and are not of one dominant key. It may then have
+  // to be taken again.
+  double telling = 1;
+  for (const Top& top : tops_ ? std::span(*tops_) : std::span<Top>())
+    telling = std::min(telling, share_of_the_rest(top.sum.heaviest(1)));
+  const std::uint64_t rarity =
+      read_rows_ / (static_cast<std::uint64_t>(static_cast<double>(matched_rows_) * telling) + 1);
   const bool is_repeated = rarity_ == 1 && rarity > 1 && !is_complete_;
   for (Top& top : tops_ ? std::span(*tops_) : std::span<Top>()) {
     const WatchChoice::Source source{.spread = top.listed.is_local ? std::max(top.partitions, 1U) : 1,

@@ -61,7 +61,7 @@ class TopAudit {
   std::optional<std::vector<Top>> tops_;
   bool has_gaps_ = false;
   bool is_table_small_ = false;
-  std::uint64_t rarity_ = 1;  // The rows for each one that passes the filter.
+  std::uint64_t rarity_ = 1;  // The rows that are read for each one that tells something.
 
   // Of the survey under way.
   std::uint64_t read_rows_ = 0;
