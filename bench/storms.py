@@ -11,6 +11,7 @@ import subprocess
 import time
 from collections import Counter
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -124,9 +125,11 @@ def offer(cluster: Pinned, storm: Storm, traffic: Sequence[object], own: Sequenc
             cluster.start(host)
     elections = 0.0 if storm.restarts else cluster.total("elections_total")
     sleep_until(start_at + CALM_S)
-    if service:
-        cluster.deploy_through_gateway(service)
-    health = probe_health(cluster, start_at + CALM_S + STORM_S)
+    with ThreadPoolExecutor() as pool:
+        probing = pool.submit(probe_health, cluster, start_at + CALM_S + STORM_S)
+        if service:
+            cluster.deploy_through_gateway(service)
+    health = probing.result()
     for driver in [driver for driver in drivers if driver.wait()]:
         raise subprocess.CalledProcessError(driver.returncode, driver.args)
     *reports, others = [json.loads(report_file(cluster, number).read_text()) for number in range(count + 1)]
