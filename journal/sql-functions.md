@@ -34,6 +34,8 @@ So it proves the answer for its own snapshot, and earlier rounds are only hints.
 
 - Each group has its own buckets, found by a hash of its keys. With one set for all, each group would send its values at every other group's percentiles.
 - A null key first had the hash of a zero. The rounds then never ended, which the random comparison found. The answer was never at risk, as the proof goes by the keys.
+- The margin of single values round a rank was first fixed at 64. On a loaded machine, writes moved the rank further than that in every round, and the query was refused after 16. Now the margin follows the change of a group's count
+  between rounds, and the buckets beyond it grow with their distance, so that the next ones are ready. Under a writer of 2,000 rows a request, 16 of 40 medians were answered before, and all 40 after. Writes that move the rank by more values than a round may send still end in a refusal.
 - A first rule sent all values once many buckets were near a rank. It counted buckets of one value, and so gave up just before the end.
 
 ## Distinct values

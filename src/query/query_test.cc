@@ -200,6 +200,43 @@ TEST(Query, WhatOldHostsCannotComputeWaitsForTheUpgrade) {
   EXPECT_TRUE(answer(step, 1, kTestAllowance, is_old).has_value());
 }
 
+// One partition, whose only column has 0, 1000, 2000 and so on.
+class Thousands final : public ColumnSource {
+ public:
+  explicit Thousands(std::int64_t rows) : rows_(rows) {}
+
+  Result<bool> next_partition() override { return next_ == 0; }
+  Result<std::uint32_t> next_columns(std::uint32_t /*input*/, std::span<CellColumn> columns) override {
+    for (chunk_.clear(); chunk_.size() < abi::kChunkRows && next_ < rows_;) chunk_.push_back(1000 * next_++);
+    columns[0] = {chunk_.data()};
+    return chunk_.size();
+  }
+
+ private:
+  const std::int64_t rows_;
+  std::int64_t next_ = 0;
+  Integers chunk_;
+};
+
+TEST(Query, APercentileIsFoundThoughWritesMoveItBetweenRounds) {
+  Allowance allowance = kTestAllowance;
+  allowance.budget.call_bytes = 128_KiB;
+  for (const std::int64_t added : {0, 50, 400, 1500}) {
+    std::int64_t rows = 30'000;
+    Step step = start_sql("select median(a) as m from t").value();
+    while (const auto* const waiting = std::get_if<std::shared_ptr<const Round>>(&step)) {
+      const std::shared_ptr<const Round> round = *waiting;
+      Thousands source(rows += added);
+      Adder adder(round->program()->manifest().stages[0], round->plan().ranks, allowance.budget);
+      ASSERT_TRUE(round->program()->run_shaped(0, round->plan().args, source, adder, allowance));
+      const Bytes partial = adder.finish();
+      EXPECT_LE(partial.size(), allowance.budget.call_bytes) << added;
+      step = round->resume(partial, allowance).value();
+    }
+    EXPECT_EQ(rows_of(step), fmt::format(R"({{"rows":[{{"m":{}.0}}]}})", 500 * (rows - 1))) << added;
+  }
+}
+
 TEST(Query, AStatementIsDescribedWithoutRunning) {
   const auto types_of = [](const std::string& sql) {
     std::vector<std::string> types;

@@ -15,15 +15,36 @@ constexpr std::int64_t kLeastPieces = 4;
 // With more, most groups are small, and send their values.
 constexpr std::size_t kMostSegments = 16'000;
 
-// Buckets this many ranks from a percentile are split too, so that writes seldom move it out of them.
-Int128 margin_of(Int128 rows) { return std::min<Int128>(rows / 256, 64 + rows / 100'000); }
+// How far from a percentile, in margins, the buckets of a group that is being written grow step by step.
+constexpr std::int64_t kReach = 16;
 
 // One bucket of one group, as a round has counted it.
 struct Counted {
-  std::int64_t group = 0;  // Its hash.
   Buckets::Bucket bucket;
-  Int128 rows = 0;
-  bool is_near = false;  // To a percentile.
+  std::int64_t rows = 0;
+  std::int64_t distance = INT64_MAX;  // In ranks, from the nearest percentile.
+};
+
+struct Group {
+  std::vector<Counted> buckets;  // In order.
+  std::int64_t rows = 0;
+  std::int64_t drift = 0;  // How many ranks writes are thought to move a percentile in one round.
+
+  // Within so many ranks of a percentile, values travel one by one.
+  std::int64_t margin(std::int64_t most) const {
+    return std::max(std::min(rows / 256, 64 + rows / 100'000), std::min(2 * drift, most));
+  }
+
+  // What its buckets are to ignore, for this one to fall into about so many pieces.
+  std::int64_t finer_bits(std::size_t at, std::int64_t pieces) const {
+    std::int64_t bits = buckets[at].bucket.ignored_bits;
+    if (at + 1 < buckets.size()) {
+      const auto width = static_cast<std::uint64_t>(Int128{buckets[at + 1].bucket.least} - buckets[at].bucket.least);
+      bits = std::min<std::int64_t>(bits, std::bit_width(width));
+    }
+    if (bits == Buckets::kWholeSegment) return Buckets::kUsual;
+    return std::max<std::int64_t>(bits + 1 - std::bit_width<std::uint64_t>(pieces), 0);
+  }
 };
 
 // The search for the percentiles of one term.
@@ -51,14 +72,16 @@ class Search {
     if (sends_values_) return true;
     const GroupPlan::Aggregate& own = plan.aggregates[aggregates_[0]];
     TH_TRY(check_values(rows[own.column]));
-    std::vector<Counted> counted;
+    const std::multimap<std::int64_t, Group> before = std::exchange(groups_, {});
     bool is_found = true;
     for (const std::vector<Row>& members : groups_of(rows, plan)) {
-      const std::size_t first = counted.size();
-      count(rows, own, members, counted);
-      is_found &= mark(std::span(counted).subspan(first));
+      const auto hash = static_cast<std::int64_t>(rows.columns.back()->cells[members[0]]);
+      Group& group = groups_.emplace(hash, TH_TRY(count(rows, own, members, hash)))->second;
+      if (const auto last = before.find(hash); last != before.end())
+        group.drift = std::max(last->second.drift, std::abs(group.rows - last->second.rows));
+      is_found &= locate(group);
     }
-    if (!is_found) split(counted, static_cast<std::int64_t>(call_bytes / kBytesOfABucket));
+    if (!is_found) split(static_cast<std::int64_t>(call_bytes / kBytesOfABucket));
     return is_found;
   }
 
@@ -83,59 +106,82 @@ class Search {
     return groups;
   }
 
-  void count(const Relation& rows, const GroupPlan::Aggregate& own, std::span<const Row> members,
-             std::vector<Counted>& out) const {
+  Result<Group> count(const Relation& rows, const GroupPlan::Aggregate& own, std::span<const Row> members,
+                      std::int64_t hash) const {
     const Values& values = rows[own.column];
     std::map<std::int64_t, Int128> by_value;
     for (const Row row : members) {
       if (values.flags[row] == 0)
         by_value[static_cast<std::int64_t>(values.cells[row])] += own.weights ? rows[*own.weights].cells[row] : 1;
     }
-    const auto group = static_cast<std::int64_t>(rows.columns.back()->cells[members[0]]);
-    for (const auto& [value, count] : by_value)
-      out.push_back({group, Buckets(segments_, type_).of(group, value), count});
+    Group group;
+    for (const auto& [value, count] : by_value) {
+      if (group.rows + count > INT64_MAX / 4) return overflow();
+      group.buckets.push_back({Buckets(segments_, type_).of(hash, value), static_cast<std::int64_t>(count)});
+      group.rows += group.buckets.back().rows;
+    }
+    return group;
   }
 
-  bool mark(std::span<Counted> group) const {
-    Int128 rows = 0;
-    for (const Counted& each : group) rows += each.rows;
+  // Gives whether each percentile is in a bucket of one value.
+  bool locate(Group& group) const {
     bool is_found = true;
     for (const Pick pick : picks_) {
-      const Int128 rank = pick.rank_among(rows);
-      for (Int128 below = 0; Counted & each : group) {
-        const auto is_within = [&](Int128 margin) {
-          return rank + margin >= below && rank - margin < below + each.rows;
-        };
-        each.is_near |= is_within(margin_of(rows));
-        is_found &= !is_within(0) || each.bucket.ignored_bits == 0;
+      const auto rank = static_cast<std::int64_t>(pick.rank_among(group.rows));
+      for (std::int64_t below = 0; Counted & each : group.buckets) {
+        const auto distance = std::max<std::int64_t>({below - rank, rank - (below + each.rows - 1), 0});
+        each.distance = std::min(each.distance, distance);
         below += each.rows;
+        if (distance != 0) continue;
+        is_found &= each.bucket.ignored_bits == 0;
+        // Corrections move it without changing the count.
+        if (each.bucket.ignored_bits == Buckets::kWholeSegment)
+          group.drift = std::max(group.drift, group.margin(group.rows));
       }
     }
     return is_found;
   }
 
-  void split(std::vector<Counted>& counted, std::int64_t wanted) {
-    const auto is_to_split = [](const Counted& each) { return each.is_near && each.bucket.ignored_bits != 0; };
-    const std::int64_t share = std::max(wanted / std::ranges::count_if(counted, is_to_split), kLeastPieces);
-    const auto finer_bits = [&](const Counted& each) -> std::int64_t {
-      if (each.rows <= share) return 0;
-      if (each.bucket.ignored_bits == Buckets::kWholeSegment) return Buckets::kUsual;
-      return std::max<std::int64_t>(each.bucket.ignored_bits + 1 - std::bit_width<std::uint64_t>(share), 0);
-    };
-    std::ranges::sort(counted, {}, [](const Counted& each) { return std::pair(each.group, each.bucket.least); });
-    segments_.clear();
-    for (const Counted& each : counted) {
-      const std::int64_t bits = each.is_near ? finer_bits(each) : Buckets::kWholeSegment;
-      if (segments_.empty() || segments_.end()[-3] != each.group || segments_.back() != bits)
-        segments_.insert(segments_.end(), {each.group, each.bucket.least, bits});
+  void split(std::int64_t wanted) {
+    const std::int64_t most_margin = 6 * wanted / std::ssize(groups_) / std::ssize(picks_);
+    std::int64_t coarse = 0;
+    for (const auto& [hash, group] : groups_) {
+      coarse += std::ranges::count_if(group.buckets, [&](const Counted& each) {
+        return each.distance <= group.margin(most_margin) && each.bucket.ignored_bits != 0;
+      });
     }
+    segments_.clear();
+    for (const auto& [hash, group] : groups_)
+      add_segments(hash, group, group.margin(most_margin), std::max(wanted / coarse, kLeastPieces));
     sends_values_ = segments_.size() / 3 > kMostSegments;
+  }
+
+  // Beyond the margin, a bucket within reach has about half as many rows as lie between it and the percentile. So it is
+  // small by the time that writes have brought the percentile near.
+  void add_segments(std::int64_t hash, const Group& group, std::int64_t margin, std::int64_t share) {
+    const std::int64_t reach = group.drift != 0 ? kReach * margin : 0;
+    std::int64_t merged_rows = 0;
+    for (std::size_t at = 0; at < group.buckets.size(); ++at) {
+      const auto [bucket, rows, distance] = group.buckets[at];
+      const std::int64_t most_rows = distance <= reach ? distance / 2 + 1 : group.rows;
+      std::int64_t bits = Buckets::kWholeSegment;
+      if (distance <= margin) {
+        bits = rows <= std::max(share, margin) ? 0 : group.finer_bits(at, share);
+      } else if (rows > most_rows) {
+        bits = group.finer_bits(at, std::clamp(2 * rows / most_rows, kLeastPieces, share));
+      }
+      merged_rows += rows;
+      if (at != 0 && segments_.back() == bits && (bits != Buckets::kWholeSegment || merged_rows <= most_rows)) continue;
+      segments_.insert(segments_.end(), {hash, bucket.least, bits});
+      merged_rows = rows;
+    }
   }
 
   TermId value_;
   Type type_;
   std::vector<std::size_t> aggregates_;  // Of the block.
   std::vector<Pick> picks_;
+  std::multimap<std::int64_t, Group> groups_;  // Of the last round, by hash.
   std::vector<std::int64_t> segments_;
   bool sends_values_ = false;
 };
