@@ -14,7 +14,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed | Current |
 | [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused | Current |
 | [overload.md](overload.md) | surviving clients that retry at once | Replaced by [admission.md](admission.md) |
-| [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs | Current |
+| [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs | Replaced by [one-admission.md](one-admission.md) |
 | [neighbours.md](neighbours.md) | one account of memory, dear work on its own threads, answers in pieces, gentle rebuilds | Current |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses | Current |
 | [top-k.md](top-k.md) | exact rankings without sending whole tallies | Current |
@@ -31,6 +31,9 @@ outline that was written before the code. A decision that has been replaced stay
 | [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost | Current |
 | [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole | Current |
 | [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building | Current |
+| [stored-sums.md](stored-sums.md) | prefix sums that are used where they lie, and why they are still off | Current |
+| [watched-keys.md](watched-keys.md) | proving tops from one list of keys and hashed buckets | Current |
+| [edges-and-dead-rows.md](edges-and-dead-rows.md) | from the sums of blocks to the fenced version | Current |
 | [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart | Current |
 | [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields | Current |
 | [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups | Current |
@@ -67,6 +70,8 @@ outline that was written before the code. A decision that has been replaced stay
 |---|---|---|
 | [row-layout.md](row-layout.md) | blocks sorted by time, and cached by key as well | Current |
 | [scan-speed.md](scan-speed.md) | where a scan's cache misses were | Current |
+| [scan-kernels.md](scan-kernels.md) | decoding, selecting and adding up with vectors | Current |
+| [one-sorted-run.md](one-sorted-run.md) | compaction that leaves few blocks over any time | Current |
 | [keyed-scans.md](keyed-scans.md) | what a list of keys costs, warm and cold | Current |
 | [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes | Current |
 | [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers | Current |
@@ -83,7 +88,9 @@ outline that was written before the code. A decision that has been replaced stay
 | [alike-logs.md](alike-logs.md) | telling logs apart that open with the same rows | Replaced by [a-name-is-one-file.md](a-name-is-one-file.md) |
 | [follow.md](follow.md) | following a log exactly once | Current, but for moves, orders, copies and folders: see [one-order-for-a-topic.md](one-order-for-a-topic.md), [postgres-copies.md](postgres-copies.md), [followed-folders.md](followed-folders.md) |
 | [export.md](export.md) | getting a table out | Current |
-| [sql.md](sql.md) | asking in SQL without a compiler or a second engine | Current, but for quotients: see [exact-quotients.md](exact-quotients.md) |
+| [sql.md](sql.md) | asking in SQL without a compiler or a second engine | Current, but for [quotients](exact-quotients.md) and [the plan](relational-tree.md) |
+| [relational-tree.md](relational-tree.md) | joins, windows and rows above the stages | Current |
+| [sql-functions.md](sql-functions.md) | zones, strings, wide numbers, percentiles and distinct counts | Current |
 | [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |
 | [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key | Replaced by [sources.md](sources.md) |
@@ -106,7 +113,8 @@ outline that was written before the code. A decision that has been replaced stay
 | [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up | Current |
 | [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders | Current |
 | [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Current |
-| [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Current |
+| [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Replaced by [one-admission.md](one-admission.md) |
+| [one-admission.md](one-admission.md) | one window for all principals, one order of work, held refusals, and fences beside a load | Current |
 | [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over | Current |
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links | Current |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides | Current, but for promotions: see [doubt-and-swaps.md](doubt-and-swaps.md) |
