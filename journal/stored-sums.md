@@ -88,8 +88,14 @@ In SQL, over fresh windows of a month to a year, one call at a time. A scan take
 | Accounts by their largest amount: 8,000 keys a partition, one step a block | 36-39 ms | 241 MB |
 | Merchants, lowest sum first: too many cells | a scan | none |
 
+## Checks
+
+`sum_runner_test` compares with a plain scan through corrections, deletes, expiry, merges, restarts, damage and older versions. 750 further seeds, of 36,000 orders, showed no difference.
+Two of those orders could not be compared, as the scan of their older version found a block's file gone. Five planted faults, in the cuts, the signs, the peaks and the remaking of a stretch, each failed the tests.
+
 ## Not done
 
 - The index takes 80 bytes of memory for each block and family: 4.5 MB here, but 130 MB for 1,500 families.
+- A repeated window costs what a new one does, and so more than with slices. The profile has no part whose removal would halve that. A memo of cuts would, and would be a cache again.
 - A top inside a composite order is scanned.
 - Opening a file whose inode is not cached blocks its worker.
