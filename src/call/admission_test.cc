@@ -1,6 +1,6 @@
 #include "call/admission.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cmath>
 
@@ -179,6 +179,17 @@ class Door : public testing::Test {
       admission_.review();
     }
   }
+  // Of 60 that come at once, and find no line.
+  std::size_t started_in_an_overload_of_calls_that_take(Duration time) {
+    for (int call = 0; call < 65; ++call) send(key_);
+    admission_.leave(last_, {});
+    pass(time);
+    for (Number number = 1; number < last_; ++number) finish(number);
+    pass(10ms);
+    started_.clear();
+    for (int call = 0; call < 60; ++call) send(key_);
+    return started_.size();
+  }
 
   const Admission::Key key_{flow_of(kAnn, "risk", 0), kDeadline};
   fake::World world_{1};
@@ -236,16 +247,11 @@ TEST_F(Door, ACallThatPassedAHostsQueueMakesNoStragglers) {
 }
 
 TEST_F(Door, CallsThatFindNoLineInAnOverloadKeepThePace) {
-  for (int call = 0; call < 65; ++call) send(key_);
-  admission_.leave(last_, {});
-  pass(100ms);
-  for (Number number = 1; number < last_; ++number) finish(number);
-  pass(10ms);
-  started_.clear();
-  for (int call = 0; call < 60; ++call) send(key_);
-  EXPECT_GT(started_.size(), 0);
-  EXPECT_LT(started_.size(), 60);
+  EXPECT_THAT(started_in_an_overload_of_calls_that_take(130ms), testing::AllOf(testing::Gt(0), testing::Lt(16)))
+      << "a window of 64 turns over in 13 reviews";
 }
+
+TEST_F(Door, QuickCallsPassThatPaceByHalfAWindow) { EXPECT_EQ(started_in_an_overload_of_calls_that_take(100ms), 32); }
 
 TEST_F(Door, AModestPrincipalAndACheapCallAreDueSooner) {
   const Admission::Key other(flow_of(PrincipalId(2), "risk", 0), kDeadline);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "env/key_value.h"
 #include "replica/fixture_test.h"
 #include "replica/protocol.h"
 
@@ -604,6 +605,21 @@ TEST_F(Cases, AFenceForWhatWasAcknowledgedWaitsForABacklogOnlyAfterItsDeadline) 
   host(A).stall(Pool::apply, false);
   EXPECT_TRUE(passes());
   EXPECT_TRUE(nodes.machine(A)->has("one"));
+}
+
+// A call compares the version that it reads with this index, as the machine may start again once more after it passed.
+TEST(OnlyReplica, AFenceThatBeginsDuringARestoreNamesAnIndexThatCoversWhatWasAcknowledged) {
+  Nodes nodes;
+  nodes.found(kGroup, {A});
+  ASSERT_TRUE(nodes.propose(A, "one"));
+  const LogIndex acknowledged = nodes.fence(A).index;
+  nodes.machine(A)->host().report_damage({Code::corrupt, kSetAside, "another group's bytes"});
+  nodes.world.run_for(10ms);
+  ASSERT_FALSE(nodes.machine(A));
+  const auto fence = [&](auto done) { nodes[A].fence({kGroup}, 2s, done, Majority::asked_here, Reach::acknowledged); };
+  const Fenced fenced = nodes.world.await<std::vector<Fenced>>(fence).front();
+  EXPECT_TRUE(fenced.passed);
+  EXPECT_GE(fenced.index, acknowledged);
 }
 
 TEST_F(Cases, AFenceWaitsUntilWhatWasCommittedIsApplied) {

@@ -69,7 +69,8 @@ void Fences::start(std::vector<GroupId> groups, Duration patience, Fn<void(std::
   outcomes.reserve(groups.size());
   for (const GroupId group : groups) {
     const Standing& standing = groups_.standing(group);
-    const bool spares_backlog = reach == Reach::acknowledged && standing.read_index;
+    // During a restore, only the commit index bounds what has been acknowledged.
+    const bool spares_backlog = reach == Reach::acknowledged && standing.read_index && standing.applied;
     outcomes.push_back(
         {false, standing.hint, spares_backlog ? std::max(standing.term_start, standing.applied) : standing.read_index});
     if (standing.read_index && standing.overdue_at <= now) {
