@@ -31,6 +31,7 @@ struct Store {
   explicit Store(Env& env) : bus(env), partitions(env) {}
 
   Bus bus;
+  sums::Ahead sums_ahead;
   PartitionStore partitions;
   std::unique_ptr<Replicas> replicas;
   std::unique_ptr<Cluster> cluster;
@@ -39,7 +40,7 @@ struct Store {
 Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
   TH_TRY(cluster::load_level(env));
   auto store = std::make_unique<Store>(env);
-  auto make_machine = [&env, &partitions = store->partitions](
+  auto make_machine = [&env, &partitions = store->partitions, &ahead = store->sums_ahead](
                           GroupId group, const std::string& folder,
                           std::shared_ptr<StateMachine::Host> host) -> std::shared_ptr<StateMachine> {
     switch (kind_of(group)) {
@@ -48,7 +49,8 @@ Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
       case GroupKind::results:
         return std::make_shared<ResultStore>(env, group, folder, std::move(host));
       case GroupKind::partition:
-        return partitions.make(folder, std::move(host));
+        return partitions.make(folder, std::move(host),
+                               std::bind_front(&sums::Ahead::make, &ahead, partition_of(group)));
     }
     std::unreachable();
   };
@@ -83,8 +85,8 @@ struct Node::Parts {
   sums::MenuCopy menus{env, bus, replicas, cluster, demand};
   sums::Succession succession{env, artifacts, menus, sums_keeper};  // It hears of a deploy before the slices do.
   ShardHost shard_host{env, bus, replicas, artifacts, cluster};
-  sums::Keeper sums_keeper{
-      {env, replicas, cluster, artifacts, shard_host.scheduler(), shard_host.runner().sums().shelf(), demand, menus}};
+  sums::Keeper sums_keeper{{env, replicas, cluster, artifacts, shard_host.scheduler(),
+                            shard_host.runner().sums().shelf(), demand, menus, store->sums_ahead}};
   sums::TopAuditor auditor{env,
                            bus,
                            cluster,

@@ -83,9 +83,11 @@ void adopt_locators(const rows::BlockHome& home, Contents& contents) {
 
 }  // namespace
 
-Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host)
+Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host,
+                     BeforeMerge before_merge)
     : upkeep_(std::move(upkeep)),
       host_(std::move(host)),
+      before_merge_(std::move(before_merge)),
       home_(std::make_shared<const rows::BlockHome>(
           rows::BlockHome{upkeep_->env(), folder, upkeep_->cache(),
                           [host = host_](const Error& cause) { host->report_damage(cause); }, upkeep_->key_shelf()})) {
@@ -302,7 +304,7 @@ std::uint32_t Partition::compact(rows::Effort effort) {
   if (const std::uint32_t rows = make_locator(effort)) return rows;
   const std::lock_guard merging(merge_mutex_);
   auto plan = choose_merge(effort);
-  return plan ? try_merge(*std::move(plan)) : 0;
+  return plan ? try_merge(*std::move(plan), effort == rows::Effort::thrifty) : 0;
 }
 
 // A merge under way could yet make a block with rows that were deleted while it ran.
@@ -343,8 +345,8 @@ std::uint32_t Partition::purge_block(const rows::Block& block) {
   return rows;
 }
 
-std::uint32_t Partition::try_merge(rows::MergePlan plan) {
-  const Result<std::uint32_t> rows = run_merge(std::move(plan));
+std::uint32_t Partition::try_merge(rows::MergePlan plan, bool is_hurried) {
+  const Result<std::uint32_t> rows = run_merge(std::move(plan), is_hurried);
   if (rows) return *rows;
   if (rows.error().code == Code::disk_full) return 0;
   log::warn("compaction waits for the next write: {}", rows.error().detail);
@@ -352,14 +354,16 @@ std::uint32_t Partition::try_merge(rows::MergePlan plan) {
   return 0;
 }
 
-Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan) {
+Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan, bool is_hurried) {
   const std::uint64_t size_bytes = bytes_to_save_again(plan);
   if (!claim_room(size_bytes))
     return fail(Code::disk_full, "disk_full", "the disk has no room to rewrite a block of {} bytes", size_bytes);
   const absl::Cleanup release = [&] { upkeep_->release_room(size_bytes); };
+  const std::shared_ptr<const rows::Shape> shape = plan.shape;
   const auto merge = rows::merge_segments(std::move(plan), home_);
   if (!merge) return std::unexpected(merge.error());
   TH_TRY(warm_successor(*merge));
+  if (before_merge_ && !is_hurried) before_merge_(*shape, merge->blocks);
   {
     const std::lock_guard lock(mutex_);
     bool installed = false;
@@ -430,8 +434,9 @@ PartitionStore::PartitionStore(Env& env)
   relief_->start();
 }
 
-std::shared_ptr<Partition> PartitionStore::make(const std::string& folder, std::shared_ptr<StateMachine::Host> host) {
-  auto partition = std::make_shared<Partition>(upkeep_, folder, std::move(host));
+std::shared_ptr<Partition> PartitionStore::make(const std::string& folder, std::shared_ptr<StateMachine::Host> host,
+                                                Partition::BeforeMerge before_merge) {
+  auto partition = std::make_shared<Partition>(upkeep_, folder, std::move(host), std::move(before_merge));
   upkeep_->add(partition);
   return partition;
 }

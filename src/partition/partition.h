@@ -122,7 +122,11 @@ class Scanner {
 // The state machine of one partition. Made by a PartitionStore.
 class Partition final : public StateMachine {
  public:
-  Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host);
+  // Is shown the blocks of a merge before any version has them, on the merge's thread. Not while writes pour in.
+  using BeforeMerge = std::function<void(const rows::Shape&, std::span<const std::shared_ptr<const rows::Block>>)>;
+
+  Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, std::shared_ptr<Host> host,
+            BeforeMerge before_merge = nullptr);
   ~Partition() override;
 
   // Safe from any thread. Holds at least every entry for which apply() has returned.
@@ -167,8 +171,8 @@ class Partition final : public StateMachine {
   void catch_up(rows::Table& table);
   std::uint32_t make_locator(rows::Effort effort);
   // With `merge_mutex_` held. Returns the rows that it wrote, or Code::disk_full.
-  Result<std::uint32_t> run_merge(rows::MergePlan plan);
-  std::uint32_t try_merge(rows::MergePlan plan);  // The same, with 0 for a failure.
+  Result<std::uint32_t> run_merge(rows::MergePlan plan, bool is_hurried = false);
+  std::uint32_t try_merge(rows::MergePlan plan, bool is_hurried = false);  // The same, with 0 for a failure.
   bool claim_room(std::uint64_t size_bytes);
   Error after_failed_save(Error cause);
   // These two with `mutex_` held.
@@ -182,6 +186,7 @@ class Partition final : public StateMachine {
 
   std::shared_ptr<Upkeep> upkeep_;
   std::shared_ptr<Host> host_;
+  const BeforeMerge before_merge_;
   std::shared_ptr<const rows::BlockHome> home_;
   std::atomic<bool> untidy_ = false;
   std::atomic<bool> waits_for_checkpoint_ = false;
@@ -205,7 +210,8 @@ class PartitionStore {
   explicit PartitionStore(Env& env);
 
   // Safe from any thread.
-  std::shared_ptr<Partition> make(const std::string& folder, std::shared_ptr<StateMachine::Host> host);
+  std::shared_ptr<Partition> make(const std::string& folder, std::shared_ptr<StateMachine::Host> host,
+                                  Partition::BeforeMerge before_merge = nullptr);
 
  private:
   std::shared_ptr<Upkeep> upkeep_;

@@ -91,6 +91,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "sums.dropped_in_a_step",
     "sums.expired_rows_cut",
     "sums.index_loaded",
+    "sums.made_ahead",
     "sums.made_for_a_successor",
     "sums.new_edition",
     "sums.order_parked",

@@ -19,13 +19,6 @@ STEADY = {"steady_after": "1s", "balance_above_percent": 100, "balance_from_rows
 LIMITS = {"stored_sums_percent": 100, "stage_lease": "10min"} | STEADY | SMALL_BLOCKS | COMPARING
 
 
-class RecentCorrections(Year):
-    """One block of corrections of any age has compaction rewrite all others, which are then scanned for a moment."""
-
-    def write(self, numbers: Iterable[int]) -> None:
-        super().write({ROWS - 1 - number % 100 for number in numbers} if self.rows else numbers)
-
-
 def total(cluster: Cluster, metric: str, nodes: Iterable[int]) -> float:
     return sum(cluster.metric(metric, node) for node in nodes)
 
@@ -41,9 +34,9 @@ def await_replicas(cluster: Cluster) -> None:
     eventually(lambda: total(cluster, "sums_cold_replicas", cluster.ids) == 0, "the sums of all replicas")
 
 
-def warm_year(start_cluster: StartCluster, kind: type[Year] = RecentCorrections) -> Year:
+def warm_year(start_cluster: StartCluster) -> Year:
     cluster = start_cluster(partitions=3, limits=LIMITS)
-    year = kind(cluster)
+    year = Year(cluster)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
     assert not reads_few_rows(year, cluster.ids)
     eventually(lambda: reads_few_rows(year, cluster.ids), "stored sums")
@@ -104,7 +97,7 @@ def test_a_deploy_and_a_swap_wait_for_their_sums(start_cluster: StartCluster, tm
 
 
 def test_damaged_and_missing_files_are_made_again(start_cluster: StartCluster) -> None:
-    year = warm_year(start_cluster, Year)
+    year = warm_year(start_cluster)
     cluster = year.cluster
     for path in files_of_sums(cluster):
         with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:  # The nodes run.

@@ -72,7 +72,8 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   return lacked;
 }
 
-std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> recipes, bool finally) const {
+std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> recipes,
+                                   absl::FunctionRef<bool(std::uint64_t)> is_coming, bool finally) const {
   absl::flat_hash_set<std::uint64_t> names(entries_.size());
   for (const Entry& entry : entries_) names.insert(entry.name);
   const auto is_wanted = [&](std::uint64_t family) {
@@ -82,7 +83,7 @@ std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> r
   const auto edit = [&]() -> Index& { return pruned ? *pruned : pruned.emplace(index); };
   for (const Level level : {Level::block, Level::stretch, Level::crown}) {
     for (const auto& [name, node] : index.at(level)) {
-      if (!names.contains(name) && (finally || level == Level::block)) {
+      if (!names.contains(name) && (level == Level::block ? !is_coming(name) : finally)) {
         edit().at(level).erase(name);
       } else if (!std::ranges::includes(recipes, node->series, {}, &Recipe::id, &Series::family)) {
         Node rest = *node;

@@ -29,8 +29,9 @@ class Agenda {
   static std::vector<Recipe> lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes,
                                      std::size_t most);
   // The index without other blocks and other families, unless it has none. Other stretches and crowns still serve
-  // until they are replaced, and go only `finally`.
-  std::optional<Index> prune(const Index& index, std::span<const Recipe> recipes, bool finally) const;
+  // until they are replaced, and go only `finally`. A block that `is_coming` stays.
+  std::optional<Index> prune(const Index& index, std::span<const Recipe> recipes,
+                             absl::FunctionRef<bool(std::uint64_t)> is_coming, bool finally) const;
 
  private:
   void add_block(const rows::Block& block, bool in_memory);

@@ -47,7 +47,7 @@ Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
   const std::shared_ptr<TableSums> sums = shelf.open(name);
   const std::size_t count = std::min(room.families(sums->index()->complete.size()), families->families.size());
   const Result<TableSums::Progress> progress =
-      sums->advance(*table, {std::span(families->families).first(count), is_led});
+      sums->advance(*table, {std::span(families->families).first(count), is_led, purges});
   const Room::Use use{count, sums->size_bytes(), table->layout->size_bytes};
   if (!progress && progress.error().reason == kDamagedSums) return false;
   if (room.is_overrun(use, env.loop.now()) || (purges && !progress)) {
@@ -87,6 +87,7 @@ Keeper::Keeper(Parts parts)
       shelf_(parts.shelf),
       demand_(parts.demand),
       menus_(parts.menus),
+      ahead_(parts.ahead),
       next_tick_(env_.loop),
       next_dispatch_(env_.loop),
       steps_(env_.metrics.counter("sums_steps_total", "Steps that made, checked or removed stored sums")),
@@ -179,6 +180,7 @@ void Keeper::compose() {
       composing_ = false;
       composed_at_ = env_.loop.now();
       families_ = families;
+      ahead_.set(shelf_, families);
       if (families_->edition != menus_.menu()->edition()) compose();
       look();
     });

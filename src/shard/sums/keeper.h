@@ -3,7 +3,7 @@
 #include "base/limits.h"
 #include "partition/partition.h"
 #include "shard/run/spare_time.h"
-#include "shard/sums/keeper_families.h"
+#include "shard/sums/keeper_ahead.h"
 #include "shard/sums/keeper_room.h"
 #include "shard/sums/menu_copy.h"
 #include "shard/sums/shelf.h"
@@ -27,6 +27,7 @@ class Keeper {
     Shelf& shelf;
     Demand& demand;
     MenuCopy& menus;
+    Ahead& ahead;
   };
 
   // Blocks while it lists the stored sums.
@@ -105,6 +106,7 @@ class Keeper {
   Shelf& shelf_;
   Demand& demand_;
   MenuCopy& menus_;
+  Ahead& ahead_;
   SpareTime spare_{env_, scheduler_};
 
   std::shared_ptr<const Families> families_;  // Null until the artifacts of the last run's menu are loaded.

@@ -7,7 +7,6 @@
 #include "base/metrics.h"
 #include "rows/block/block_cache.h"
 #include "rows/index/derived_room.h"
-#include "shard/sums/maker.h"
 
 namespace th::sums {
 namespace {
@@ -150,6 +149,8 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
     if (Agenda::is_summed(*block, env_.limits.block_rows))
       state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
   }
+  was_led_ = wish.is_led;
+  forget_coming(*version.layout, wish.purges);
   if (done_for_ == state) return Progress{.is_done = true};
   done_for_.reset();
   const Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
@@ -165,7 +166,8 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
   });
   const Agenda::Entry* const next = first != agenda.entries().end() ? &*first : nullptr;
   Progress progress;
-  if (std::optional<Index> pruned = agenda.prune(*index(), recipes, /*finally=*/next == nullptr)) {
+  const auto is_coming = [this](std::uint64_t block) { return coming_.contains(block); };
+  if (std::optional<Index> pruned = agenda.prune(*index(), recipes, is_coming, /*finally=*/next == nullptr)) {
     if (pruned->files() != index()->files() || pruned->complete != index()->complete) ++unsaved_;
     publish(*std::move(pruned));
   }
@@ -202,13 +204,46 @@ void TableSums::forget_pages(std::optional<Level> below) {
 Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout,
                          bool is_led) {
   const Instant began = env_.loop.now();
-  Index next = *index();
-  Above above{.name = entry.name, .replaced = next.rival(entry.level, entry.members)};
+  const std::shared_ptr<const Index> known = index();
+  Above above{.name = entry.name, .replaced = known->rival(entry.level, entry.members)};
   for (const std::uint64_t name : entry.members)
-    above.members.push_back(next.find(entry.level == Level::crown ? Level::stretch : Level::block, name));
+    above.members.push_back(known->find(entry.level == Level::crown ? Level::stretch : Level::block, name));
   Made made =
       TH_TRY(entry.block != nullptr ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
                                     : make_above(above, recipes, layout.segments[0].block->cache().open_files()));
+  return keep(entry, recipes, std::move(made), began, is_led);
+}
+
+Result<> TableSums::make_ahead(const rows::Shape& shape, std::span<const std::shared_ptr<const rows::Block>> blocks,
+                               std::span<const Family> families) {
+  for (const std::shared_ptr<const rows::Block>& block : blocks) {
+    // A smaller one is cheap to scan, and is soon merged again.
+    if (block->summary().rows <= env_.limits.block_rows / 2) continue;
+    const std::lock_guard lock(making_);
+    std::vector<Recipe> recipes = recipes_for({families});
+    std::erase_if(recipes, [known = index()](const Recipe& recipe) { return !known->complete.contains(recipe.id); });
+    const Agenda::Entry entry{.name = block->summary().sum, .block = block.get()};
+    recipes = Agenda::lacking(*index(), entry, recipes, kMostFamiliesAtOnce);
+    if (recipes.empty()) continue;
+    TH_PROBE("sums.made_ahead");
+    const Instant began = env_.loop.now();
+    coming_[entry.name] = block;
+    TH_TRY(keep(entry, recipes, TH_TRY(make_block(env_.limits, *block, shape, recipes)), began, was_led_));
+  }
+  return {};
+}
+
+void TableSums::forget_coming(const rows::Layout& layout, bool all) {
+  const auto has_come = [&](std::uint64_t name) {
+    return std::ranges::count(layout.segments, name, [](const auto& each) { return each.block->summary().sum; }) > 0;
+  };
+  const auto is_over = [&](const auto& each) { return all || each.second.expired() || has_come(each.first); };
+  if (std::erase_if(coming_, is_over) > 0) done_for_.reset();
+}
+
+Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const Recipe> recipes, Made made, Instant began,
+                         bool is_led) {
+  Index next = *index();
   const std::shared_ptr<const SumsFile> file = TH_TRY(store(std::move(made.bytes), entry, is_led));
   Node node{entry.name, entry.members};
   if (const Node* const old = next.find(entry.level, entry.name)) {

@@ -4,6 +4,7 @@
 
 #include "shard/sums/agenda.h"
 #include "shard/sums/cover.h"
+#include "shard/sums/maker.h"
 
 namespace prometheus {
 class Counter;
@@ -28,6 +29,7 @@ class TableSums {
     std::span<const Family> families;  // The series of any other go.
     // Only then do small blocks get sums, and the pages of blocks and files stay in the operating system's cache.
     bool is_led = true;
+    bool purges = false;  // Then what was made ahead goes too, unless the version has its block.
   };
 
   struct Progress {
@@ -43,6 +45,11 @@ class TableSums {
   // Takes one step of some milliseconds towards the wish: one block, one stretch or the crown, or the index and the
   // removal of files. It blocks, and may run guests. After an error it may be called again later.
   Result<Progress> advance(const rows::TableVersion& version, const Wish& wish);
+
+  // Makes the series of full blocks that a merge is about to put into a version, for those of the families that are
+  // complete. They stay until a version has had the block, or the block is gone. It blocks, and runs guests.
+  Result<> make_ahead(const rows::Shape& shape, std::span<const std::shared_ptr<const rows::Block>> blocks,
+                      std::span<const Family> families);
 
   // Null after a miss. It may read these columns of the rows that have died since the last call.
   Result<std::shared_ptr<const Cover>> cover(const rows::TableVersion& version, std::span<const ColumnId> columns,
@@ -63,6 +70,8 @@ class TableSums {
   // Of all levels if none is given.
   void forget_pages(std::optional<Index::Level> below);
   Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, const Agenda::Entry& entry, bool is_led);
+  Result<> keep(const Agenda::Entry& entry, std::span<const Recipe> recipes, Made made, Instant began, bool is_led);
+  void forget_coming(const rows::Layout& layout, bool all);
   Result<> save();
   void publish(Index index);
 
@@ -81,6 +90,8 @@ class TableSums {
   std::uint32_t unsaved_ = 0;              // Changes that the index on the disk lacks.
   std::optional<std::uint64_t> done_for_;  // A hash of all that the last step, if it was done, depended on.
   bool is_discarded_ = false;
+  bool was_led_ = false;                                              // At the last step.
+  std::map<std::uint64_t, std::weak_ptr<const rows::Block>> coming_;  // By name: those that were made ahead.
 
   mutable std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<const Index> index_ = std::make_shared<const Index>();
