@@ -138,8 +138,8 @@ bool Keeper::is_warm(PartitionId partition) const {
   });
 }
 
-bool Keeper::is_ready() const {
-  return menus_.is_settled() && is_composed() &&
+bool Keeper::is_ready(Instant loaded_by) const {
+  return menus_.is_settled() && is_composed() && (!families_->lacks_artifacts || composed_at_ > loaded_by) &&
          std::ranges::all_of(held_partitions(), [this](PartitionId each) { return !leads(each) || is_warm(each); });
 }
 
@@ -174,17 +174,18 @@ void Keeper::compose() {
   // A step would take the stored sums of the missing families for leftovers.
   if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.slicing_patience) return;
   composing_ = true;
-  scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front, [this, &loop = env_.loop, families]() mutable {
-    families->verify();
-    loop.post([this, families = std::move(families)] {
-      composing_ = false;
-      composed_at_ = env_.loop.now();
-      families_ = families;
-      ahead_.set(shelf_, families);
-      if (families_->edition != menus_.menu()->edition()) compose();
-      look();
-    });
-  });
+  scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front,
+                    [this, &loop = env_.loop, families, began = env_.loop.now()]() mutable {
+                      families->verify();
+                      loop.post([this, families = std::move(families), began] {
+                        composing_ = false;
+                        composed_at_ = began;
+                        families_ = families;
+                        ahead_.set(shelf_, families);
+                        if (families_->edition != menus_.menu()->edition()) compose();
+                        look();
+                      });
+                    });
 }
 
 void Keeper::look() {

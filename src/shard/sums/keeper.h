@@ -35,8 +35,9 @@ class Keeper {
 
   // Whether the replica has made or opened the sums of all families. A few new blocks may lack them.
   bool is_warm(PartitionId partition) const;
-  // Whether the led replicas are warm for all that this node has wanted on the menu.
-  bool is_ready() const;
+  // Whether the led replicas are warm for all that this node has wanted on the menu, and whose artifact it had loaded
+  // by then.
+  bool is_ready(Instant loaded_by) const;
   // Call it again and again with the partitions that this node is about to lead. Returns whether to wait.
   bool prepare_to_lead(std::span<const PartitionId> partitions);
   // Succeeds once no file holds the menu, or sums of a block that the replicas have dropped by now. Those of its
@@ -111,7 +112,7 @@ class Keeper {
 
   std::shared_ptr<const Families> families_;  // Null until the artifacts of the last run's menu are loaded.
   bool composing_ = false;
-  Instant composed_at_;
+  Instant composed_at_;       // When their artifacts were looked up.
   bool has_settled_ = false;  // Until then, a table without families may only be missing from an old menu.
 
   std::map<Name, Kept> kept_;

@@ -48,7 +48,7 @@ void Succession::await(std::set<Digest> with_tops, Instant began, Task done) {
   const Duration patience = env_.limits.slicing_patience;
   std::erase_if(with_tops,
                 [&](const Digest& each) { return waited >= patience / 3 || menus_.menu()->watched_by(each); });
-  if ((with_tops.empty() && keeper_.is_ready()) || waited >= 3 * patience) return done();
+  if ((with_tops.empty() && keeper_.is_ready(began)) || waited >= 3 * patience) return done();
   env_.loop.start_timer(kBetweenLooks,
                         [this, with_tops = std::move(with_tops), began, done = std::move(done)]() mutable {
                           await(std::move(with_tops), began, std::move(done));
