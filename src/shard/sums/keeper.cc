@@ -154,8 +154,8 @@ bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
 }
 
 void Keeper::tick() {
-  const bool is_idle = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_in_use();
-  next_tick_.start(is_idle ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
+  is_idle_ = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_in_use();
+  next_tick_.start(is_idle_ ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
   has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
   if (!is_composed() || (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) compose();
   // An order may have found a file damaged.
@@ -163,8 +163,6 @@ void Keeper::tick() {
     for (auto& [name, kept] : kept_) kept.is_due = kept.is_due || leads(name.first);
   }
   look();
-  cold_gauge_.Set(
-      static_cast<double>(std::ranges::count(held_partitions(), false, std::bind_front(&Keeper::is_warm, this))));
   files_gauge_.Set(static_cast<double>(shelf_.size_bytes()));
 }
 
@@ -182,6 +180,7 @@ void Keeper::compose() {
                         composed_at_ = began;
                         families_ = families;
                         ahead_.set(shelf_, families);
+                        if (std::exchange(is_idle_, false)) next_tick_.start(kBetweenTicks, [this] { tick(); });
                         if (families_->edition != menus_.menu()->edition()) compose();
                         look();
                       });
@@ -189,8 +188,8 @@ void Keeper::compose() {
 }
 
 void Keeper::look() {
-  if (!families_) return dispatch();
-  for (const PartitionId partition : held_partitions()) {
+  const std::vector<PartitionId> held = held_partitions();
+  for (const PartitionId partition : families_ ? std::span(held) : std::span<const PartitionId>()) {
     const auto version = version_of(partition);
     for (const auto& [id, families] : families_->tables) {
       const rows::TableVersion* const table = version ? version->find(id) : nullptr;
@@ -205,6 +204,7 @@ void Keeper::look() {
     kept.is_due = kept.is_due || env_.loop.now() >= kept.next_check;
     kept.has_begun = kept.has_begun || may_begin(name.first, kept);
   }
+  cold_gauge_.Set(static_cast<double>(std::ranges::count(held, false, std::bind_front(&Keeper::is_warm, this))));
   dispatch();
 }
 

@@ -129,6 +129,7 @@ class Keeper {
   Result<> purge_outcome_;
 
   const Instant started_ = env_.loop.now();
+  bool is_idle_ = false;  // The next tick is a slow one.
   Timer next_tick_;
   Timer next_dispatch_;
   prometheus::Counter& steps_;
