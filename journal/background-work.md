@@ -30,8 +30,8 @@ With all key files removed, the other files in the page cache, and 1,500 calls/s
 | Before | 4,724, 1,505, 7,909 | 18, 2, 12 | 50, 17, 956 ms |
 | The budget, and the heap of section 2 | 0, 0, 15,671 | 0, 0, 26 | 14, 22, 384 ms |
 
-The first run before had a build beside it. In the third pair both hosts missed calls at under 40% of their core, and their writes were slow too. That points to the
-shared machine, but was not traced. So two pairs of three show a gain, most of it in the first seconds, and so probably from the lower priority of urgent key files.
+The first run before had a build beside it. In the third pair both hosts missed calls at under 40% of their core, and their writes were slow too. The machine's load
+was 250 just after it. So two pairs of three show a gain, most of it in the first seconds, and so probably from the lower priority of urgent key files.
 The pacing of RocksDB was tested, but not timed: this host compacts no results.
 
 Not under the budget: checkpoints, snapshots, the merges of a bulk load, and sums that calls lack. A survey of watched keys asks only before it starts.
