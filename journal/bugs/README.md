@@ -40,6 +40,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
+- [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 
 ## Fixed in part
 
@@ -361,6 +362,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`status` hid that the archive hung on the nodes next in line](hung-share-of-a-successor-is-not-shown.md)
 - [An idle connection stopped being counted before its client was told](idle-connection-is-uncounted-while-open.md)
 - [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
+- [`IN` gave false for null if its subquery ran on the hosts](in-gives-false-for-null-on-hosts.md)
 - [The rows of tables that inherit from a source were left out](inherited-rows-are-left-out.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)
 - [`cluster init` failed when it was repeated on a cluster of release 0.2.0](init-refuses-an-old-clusters-answer.md)
@@ -415,6 +417,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [After a rescue, a node that was still copying a partition counts as behind, though it has every entry](learner-stays-behind-after-a-rescue.md)
 - [While token_lease differed between nodes, a revoked token still wrote](lease-differs-between-nodes.md)
+- [Ordinary statements with a large table after `LEFT JOIN` ended with `budget`](left-join-moves-a-large-table.md)
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
 - [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)

@@ -20,7 +20,7 @@ class Split {
 
   // Whether the side's values need not travel one by one.
   bool helps(TermId id, int depth = kMostSplits) const {
-    if (joins_.is_pushable(id, side_)) return true;
+    if (joins_.is_pushable(id, side_) || has_default(terms_[id])) return true;
     const Term& term = terms_[id];
     if (depth == 0 || !splits(term)) return false;
     const TermId a = term.args[term.args.size() - 2];
@@ -35,6 +35,7 @@ class Split {
     if (is_free(id)) return of_equal_rows(id);
     if (joins_.is_pushable(id, side_)) return on_hosts(id);
     const Term term = terms_[id];
+    if (has_default(term)) return with_default(id, term.args[1]);
     if (term.op == Op::multiply) return of_product(term);
     const TermId a = TH_TRY(part_of(term.args[term.args.size() - 2]));
     const TermId b = TH_TRY(part_of(term.args.back()));
@@ -45,6 +46,12 @@ class Split {
 
  private:
   bool is_free(TermId id) const { return !context_.owners_of(id)[side_.source->owner]; }
+
+  // Such as coalesce(amount, 0), which is not null where a LEFT JOIN finds no row.
+  bool has_default(const Term& term) const {
+    return term.op == Op::coalesce && term.type.kind == Kind::exact && terms_[term.args[1]].op == Op::constant &&
+           joins_.is_pushable(term.args[0], side_);
+  }
 
   // A sum of floats is rounded once, so it goes through no arithmetic.
   bool splits(const Term& term) const {
@@ -70,6 +77,12 @@ class Split {
     if (fold_ > Fold::sum) return id;
     const TermId rows = TH_TRY(joins_.weight_of(side_));
     return fold_ == Fold::count ? unless_null(id, rows) : terms_.arithmetic('*', id, rows);
+  }
+
+  Result<TermId> with_default(TermId id, TermId otherwise) {
+    const TermId of_rows = TH_TRY(on_hosts(id));
+    const TermId is_missing = TH_TRY(terms_.is_null(side_.count));
+    return terms_.choose(is_missing, TH_TRY(of_equal_rows(otherwise)), of_rows);
   }
 
   Result<TermId> of_product(const Term& product) {

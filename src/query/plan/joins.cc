@@ -45,7 +45,7 @@ Result<Joins> Joins::make(Context& context, Block& block) {
     side.count = TH_TRY(context.add_column(Type()));
     side.scan.aggregates.push_back({{Fold::count, TH_TRY(context.terms.integer(1))}, side.count});
   }
-  joins.place_conditions();
+  TH_TRY(joins.place_conditions());
   joins.find_primary_keys();
   for (Side& side : joins.sides_) side.scan.is_joined = !side.source->is_left && has_joins(context, block);
   return joins;
@@ -57,10 +57,13 @@ Side* Joins::sole_side_of(TermId id) {
   return found != sides_.end() ? &*found : nullptr;
 }
 
-void Joins::place_conditions() {
+Result<> Joins::place_conditions() {
   for (const TermId condition : conjuncts_of(terms_, block_.where)) {
     Side* const side = context_.owners_of(condition).none() ? sides_.data() : sole_side_of(condition);
     (side != nullptr && !side->source->is_left ? side->scan.where : rest_).push_back(condition);
+    // It fails where the LEFT JOIN finds no row, so the rows that fail it need not be found.
+    if (side != nullptr && side->source->is_left && is_pushable(condition, *side))
+      side->scan.where.push_back(condition);
   }
   for (Side& side : sides_) {
     for (const TermId condition : conjuncts_of(terms_, side.source->on))
@@ -68,7 +71,26 @@ void Joins::place_conditions() {
           .push_back(condition);
     for (const TermId condition : side.on) need(condition);
   }
-  for (const TermId condition : rest_) need(condition);
+  for (TermId& condition : rest_) {
+    condition = TH_TRY(by_key_of_join(condition));
+    need(condition);
+  }
+  return {};
+}
+
+// `id IS NULL` asks whether a LEFT JOIN has found no row. A key of the join says the same, and travels anyway.
+Result<TermId> Joins::by_key_of_join(TermId condition) {
+  if (terms_[condition].op != Op::is_null) return condition;
+  const Column* const tested = context_.input_of(terms_[condition].args[0]).stored;
+  const Side* const side = sole_side_of(condition);
+  if (tested == nullptr || tested->nullable || side == nullptr) return condition;
+  for (const TermId tie : side->on) {
+    if (terms_[tie].op != Op::equal) continue;
+    for (const TermId key : terms_[tie].args) {
+      if (terms_[key].op == Op::input && sole_side_of(key) == side) return terms_.is_null(key);
+    }
+  }
+  return condition;
 }
 
 void Joins::find_primary_keys() {

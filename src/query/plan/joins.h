@@ -46,7 +46,8 @@ class Joins {
   Joins(Context& context, Block& block) : context_(context), terms_(context.terms), block_(block) {}
 
   Side* sole_side_of(TermId id);
-  void place_conditions();
+  Result<> place_conditions();
+  Result<TermId> by_key_of_join(TermId condition);
   void find_primary_keys();
   Side* find_top();
   Side* next_to_scan(const Side* last);

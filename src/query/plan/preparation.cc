@@ -58,6 +58,11 @@ Result<std::vector<TermId>> plan_preparation(Context& context, const Scan& scan,
   const Node* second_leaf = nullptr;
   for (const HostJoin& each : scan.source->joined) {
     flow = TH_TRY(join(context, each.kind, std::move(flow), each.rows, each.on));
+    // A subquery leaves only its result. IN looks twice, and the second look has the same names for other rows.
+    if (each.kind == JoinKind::first) {
+      for (const TermId id : std::span(each.rows.columns).first(each.rows.columns.size() - 1))
+        std::ranges::replace(flow.columns, id, kNoTerm);
+    }
     if (each.table.empty()) continue;
     second_leaf = spine_of(each.rows.tree)[0];
     by_partition.second_table = each.table;

@@ -62,6 +62,8 @@ class WindowBinder final : public AggregatedRows {
     const Type key = terms_.type(window_.sorts[0].term);
     if (key.kind != Kind::exact && !key.is_time())
       return unsupported(fmt::format("RANGE with an offset of {}", name_of(key)));
+    if (const Type given = terms_.type(offset); key.kind == given.kind && given.scale > key.scale)
+      return bad_sql("an offset of RANGE may have {} digits after the point, as ORDER BY has", key.scale);
     offset = TH_TRY(terms_.convert(offset, key.is_time() ? Type{Kind::interval} : key, "RANGE"));
     const Constant size = terms_.constant_at(offset).value_or(Constant());
     const Int128 units = size.value.value_or(-1);
