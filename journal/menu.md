@@ -63,8 +63,8 @@ Each bug was put in by itself. The simulator draws stored sums in a quarter of i
 | Bug | Simulator | Differential test | Fault run |
 |---|---|---|---|
 | A row is missing from some series | seed 15 | seeds 2 and 3, within three tables | caught in 15 s, with whole series left empty |
-| Buckets are stored at half their size | seed 15 | **not caught** in 14 tables with sums | not tried |
-| The same, once an outsider takes the lead | | seed 2, in its first table | |
+| Buckets are stored at half their size | seed 15 | **not caught** in six tables with sums | not tried |
+| The same, once an outsider takes the lead | | seed 2, within two tables | |
 | Records are not checked against their checksums | seed 25 | not tried | not tried |
 | A dead row's extreme stands; dead rows are not subtracted; a block's expired rows are not cut | seed 15 each | not tried | not tried |
 
