@@ -91,7 +91,7 @@ In SQL, over fresh windows of a month to a year, one call at a time. A scan take
 ## Checks
 
 `sum_runner_test` compares with a plain scan through corrections, deletes, expiry, merges, restarts, damage and older versions. 750 further seeds, of 36,000 orders, showed no difference.
-Two of those orders could not be compared, as the scan of their older version found a block's file gone. Five planted faults, in the cuts, the signs, the peaks and the remaking of a stretch, each failed the tests.
+Two of those orders could not be compared, as the scan of their older version [found a block's file gone](bugs/call-loses-a-dropped-block.md). Five planted faults, in the cuts, the signs, the peaks and the remaking of a stretch, each failed the tests.
 
 ## Not done
 

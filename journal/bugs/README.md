@@ -118,6 +118,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Two builds with the same level and other encodings joined each other](builds-of-one-level-misread-each-other.md)
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
 - [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
+- [A call got `503 block_missing` if a block was dropped between its fence and its scan](call-loses-a-dropped-block.md)
 - [A call that runs for longer than `result_retention` is never answered](call-longer-than-retention-never-answers.md)
 - [Calls count a table that `--copy-again` has emptied](calls-count-a-half-copied-table.md)
 - [Calls fail for as long as two zones are cut from each other, though both reach the third](calls-fail-beside-a-cut-between-zones.md)

@@ -5,6 +5,7 @@
 #include "rows/block/block_cache.h"
 #include "rows/block/block_reader.h"
 #include "rows/block/cached_block.h"
+#include "rows/block/retired.h"
 
 namespace th::rows {
 namespace {
@@ -53,6 +54,10 @@ Result<Block::Source> Block::open() const {
   const Error& cause = file.error();
   if (classify(cause) == DiskFault::shortage) return fail(Code::unavailable, kShortage, "{}", cause.detail);
   if (kept_open_) return Source(nullptr, kept_open_);
+  if (retired_ && cause.code == Code::not_found) {
+    TH_PROBE("rows_retired_block_missed");
+    return fail(Code::unavailable, kBlockRetired, "it has left the table since the read began");
+  }
   const Instant now = home_->env.loop.now();
   if (!missing_since_) missing_since_ = now;
   const bool lost = !retired_ && now - *missing_since_ >= kMissingFileGrace;

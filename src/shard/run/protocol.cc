@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "rows/block/retired.h"
+
 namespace th {
 
 Job Job::reading(const Reference& reference) const {
@@ -38,7 +40,9 @@ std::uint64_t Order::size_bytes() const {
 }
 
 bool Report::ends_call() const {
-  return !partial && partial.error().code != Code::io && partial.error().code != Code::corrupt;
+  if (partial) return false;
+  const Error& error = partial.error();
+  return error.code != Code::io && error.code != Code::corrupt && error.reason != rows::kBlockRetired;
 }
 
 void Report::count_in(const Report& other) {
