@@ -1,6 +1,7 @@
 #include "shard/sums/sum_runner.h"
 
 #include "base/codec.h"
+#include "rows/block/retired.h"
 #include "shard/host/test_host.h"
 #include "shard/sums/top_audit.h"
 
@@ -83,7 +84,14 @@ class SummingHost : public Host {
     setup.counted = counted;
     const auto outcome = world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
     setup.plain = true;
-    const auto plain = world().await<OrderRun::Outcome>([&](auto done) { scan(setup, done); });
+    const auto scan_plainly = [&] { return world().await<OrderRun::Outcome>([&](auto done) { scan(setup, done); }); };
+    auto plain = scan_plainly();
+    // Sums can answer for an older version without a file that its scan needs, and must still be right.
+    if (outcome.disclosure && seen(plain, job).partial == rows::kBlockRetired) {
+      const std::vector<std::string> put_back = put_blocks_back();
+      plain = scan_plainly();
+      for (const std::string& path : put_back) TH_CHECK(disk().files().remove(path));
+    }
     EXPECT_EQ(seen(outcome, job), seen(plain, job)) << "stage " << job.stage << " at " << clock();
     if (outcome.details[0].served != Served::sums) return std::nullopt;
     std::uint64_t read_rows = 0;
@@ -91,6 +99,12 @@ class SummingHost : public Host {
     return read_rows;
   }
   std::optional<std::uint64_t> expect_same(const Job& job) { return expect_same(job, versions()); }
+
+  void copy_blocks() {
+    for (const std::string& path : disk().paths()) {
+      if (path.ends_with(".block")) copies_[path] = read_file(disk().files(), path).value();
+    }
+  }
 
   SumRunner& runner() { return runners_.back(); }
   Shelf& shelf() { return runners_.back().shelf(); }
@@ -102,6 +116,14 @@ class SummingHost : public Host {
   }
 
  private:
+  std::vector<std::string> put_blocks_back() {
+    std::vector<std::string> paths;
+    for (const auto& [path, bytes] : copies_) {
+      if (disk().paths(path).empty()) TH_CHECK(write_file(disk().files(), paths.emplace_back(path), bytes));
+    }
+    return paths;
+  }
+
   TopLayout::Edition audit(const Menu::Item& item) {
     if (!watches_) return {};
     TopAudit audit({item->job}, env().limits);
@@ -113,6 +135,7 @@ class SummingHost : public Host {
     return audit.verdict().value();
   }
 
+  std::map<std::string, Bytes> copies_;
   bool watches_ = false;
   Demand demand_{env()};
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
@@ -147,7 +170,8 @@ void change_something(SummingHost& host) {
 TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
   int orders = 0;
   int summed = 0;
-  for (std::uint64_t seed = 0; seed < 14; ++seed) {
+  // In the last two, a restore and a merge take a file from the older version.
+  for (const std::uint64_t seed : {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 2173, 2184}) {
     SCOPED_TRACE(seed);
     SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
     const std::array routes{kRoutes[seed % kRoutes.size()], host.random().pick(kRoutes)};
@@ -159,6 +183,7 @@ TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
     for (int round = 0; round < 12; ++round) {
       host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)), /*is_led=*/round % 4 != 3);
       if (host.random().chance(0.3)) earlier = host.versions();
+      host.copy_blocks();
       change_something(host);
       for (int call = 0; call < 4; ++call, ++orders) {
         const std::int64_t from = host.below(host.clock()) - 400;
