@@ -1,5 +1,7 @@
 # The promises of 0.9.0
 
+There were two checks: of swaps, loads and rescues, and later of [stored sums, the admission and SQL](#stored-sums-the-admission-and-sql). Neither met a loss or a wrong answer in a record.
+
 A model that had written none of the code listed what this release adds, changes and withdraws, and judged the records of 12 runs on real processes: 59,471 answers and 554 swaps, with no violation.
 One new promise was broken, which came from reading the code: a purge missed a stage that a rescue had forgotten. It is mended. S4 fails as before.
 No run had PostgreSQL, Kafka, Delta, S3 or mixed releases, so the promises about those rest on the project's own tests.
@@ -132,3 +134,87 @@ A rescue to before a swap still loses the new rows. The `500 table_missing` of a
 | `sim/archive_test.cc` | As strict about states. Of its 243 drawn times, 19 are refused as undated, and both ends are restored for each. It would not notice needless refusals, which `tests/archive` does with right clocks |
 | `sim/upgrade_test.cc` | Weaker alone, as it lost "is refused and changes nothing". As strict together with the handshake's test and `test_a_node_that_skips_a_level_beside_running_ones_changes_nothing` |
 | `tools/faultrun` | Stricter: it counts ties and judges swaps. It ignores the new list `tied`, and no client writes to its replaced table, so it cannot see a write that vanishes in a swap |
+
+## Stored sums, the admission and SQL
+
+Another model that had written none of the code judged 20 records with 109,245 answers. None had a loss or a wrong answer. Three runs missed a limit of time for recovery.
+The machine's load was 50 to 260 on 32 cores. "Sums" is `stored_sums_percent`.
+
+| Cluster and faults | Sums | Commit | Faults | Answers | Orders from sums |
+|---|---|---|---|---|---|
+| **50 nodes and 1,200 partitions**, default limits; kills, pauses, empty and old disks | 0 | eec29079 | 14 | 1,836 | |
+| The same. Its partitions are nearly all too small for sums | 50 | 7336de7d | 9 | 2,168 | 985 |
+| 5 nodes; a draw from all faults | 0 | 7336de7d | 37 | 7,377 | |
+| Storms of retries and writes of 9,000 rows, with pauses, kills and flipped bits; twice | 0 | eec29079, 7336de7d | 46 | 11,902 | |
+| The loss of unsynced bytes | 0 | eec29079 | 117 | 4,310 | |
+| An archive, and two restores | 0 | 7336de7d | 18 | 8,908 | |
+| Rescues; twice, and [late once](#recovery-on-a-busy-machine) | 0 | 7336de7d | 7 | 16,634 | |
+| Replacements | 0 | 3cfc484c | 24 | 3,840 | |
+| Summaries and tops under corrections, deletes, expiry, swaps, deploys and purges, with spoilt files of sums; twice | 100 | eec29079, 7336de7d | 56 | 14,743 | 98,634 |
+| Relays and overlapping faults | 50 | eec29079 | 58 | 5,253 | 7,605 |
+| Empty and old disks; every type, and racing writes | 50 | 7336de7d | 5 | 8,332 | 17,412 |
+| 14 statements with joins, rows, subqueries, windows and percentiles | 0 | eec29079 | 21 | 3,687 | |
+| The same. The checker hung after the nodes had stopped, so the record was judged apart | 100 | 7336de7d | 18 | 3,309 | 8,989 |
+
+The counts below are of these 16 runs, which had 416 swaps. Another 5,030 answers raced so many writes that they were not judged. The other four runs, at 3cfc484c, were two trials and two that recovered late.
+At 100 no slice was used. The lists of watched keys had 629 editions, plans ran again 1,036 times to open buckets, and orders met 118 spoilt files.
+
+| Id | Promise | Verdict |
+|---|---|---|
+| D1 | Acknowledged writes survive | held, 54,289 |
+| F1, K1 | A call sees every acknowledged write, and each partition once | held, 35,104. See [the fence](#the-fence) |
+| F3 | No answer lacks what an earlier one showed | held, 47,536 |
+| W10 | The first call after a write's deadline settles it | held, 6,164 |
+| O1 | A key has one result | held, 10,978 |
+| K3 | Refusals are typed | held, 112,387 |
+| V1, D9 | The cluster recovers when the faults end | **late three times**, by a limit of 120 s |
+| SS1 | An answer from stored sums is exact and fresh, also with damaged, old and missing files | held, 1,548. That counts only answers whose receipt was fetched and said `sums` |
+| SS2 | A top from watched keys and buckets is exact | held, 903 of those |
+| SL11 | Reused partials equal plain runs | held, 15,387 |
+| SS3 | A purge leaves no deleted value in sums or the menu | held, 2 |
+| SS4 | A failover, a deploy and a swap find their sums. Their files keep within bounds, and the menu is fair | not checked |
+| S2 | What is answered in a storm is exact, and service returns | held, 2,473, beside 43,987 refusals at the door |
+| OV1, E2 | **Changed:** `503 overloaded` comes at the deadline. No answer comes much later | held, 7,757, within 0.7 s. Not timed in the storms |
+| OV3 | **Withdrawn:** early retries are not told apart | |
+| OV2, OV8, OV11 | Goodput holds, health checks find connections, and principals get equal shares | not checked |
+| Q3 | **Withdrawn** for joins, subqueries and rows | |
+| QR1 | Listed rows are those of one snapshot, in order, with or without a key | held, 1,310 |
+| QR2 | Rows without a key are not stored | not checked |
+| QJ1 | Inner and left joins with a small table are exact and fresh on both sides | held, 911 |
+| QJ2 | So are those of a table with itself by its partition key | held, 627. The table is small, so the runs do not show which way they ran |
+| QS1 | `IN`, `EXISTS` and scalar subqueries | held, 1,030 |
+| QS2 | `WITH`, and groups of groups | held, 326 |
+| QW1 | Windows by the partition key, and over groups | held, 697 |
+| QP1 | Percentiles and the other aggregates beside them are of one snapshot | held, 656. None was refused with `budget` |
+| QT1 | Parameters, zones, functions, unions, and joins beyond a cap | not checked |
+| UP1 | A cluster of the real 0.8.0 upgrades node by node under load, goes back, and its archive restores | held at 3cfc484c: 3,638 writes and 2,640 calls |
+| K11 | A call near its caps gets no `budget` because of a fault | held, 2,100 |
+| S4 | `call_bytes` bounds what a call moves | **broken as before:** 20,505 bytes under 20,000 |
+
+The judge lets each table of each `SELECT` have its own snapshot, as the manual does. Records were doctored in 75 ways. One lie went uncaught once, because its rows were deleted 0.3 s later and so it was none. The judge now draws rows that last.
+
+### The fence
+
+A call's fence now waits only for what its leader has applied, the first entry of its term, and overdue entries. That covers every acknowledgement, since only the proposing leader gives one, and only after applying.
+
+Reading found one hole. A fence that began while its leader restored a checkpoint named only the start of the term. If the replica went back once more while other groups kept that fence open, the call could read too old a version.
+That takes a `fence_patience` above the 500 ms between restores, and the default is 200 ms. Such a fence now names the commit index (eec29079). The test shows the index, and failed before; no stale answer was produced.
+
+### Recovery on a busy machine
+
+In three runs a node was still copying partitions 120 s after a kill, a loss of power or a rescue. Copies went on, with pauses of up to 50 s. The time limit ended the first two runs, and the third recovered after 180 s.
+Each passed when its seed was run again, which proves nothing about the first outcome. In the second run of the rescue, 85% of the samples of working `storage` threads waited for the shared disk, and removing a run's folder took minutes.
+So the disk is the likely cause. It is not proved, and the new rules of compaction and of background work were not ruled out.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| `tests/replacing/test_swaps_and_rescues.py` | Stricter. The test that asserted the loss now demands the rows, and its old assertions hold for a forgotten drop |
+| `tests/windows/test_stored_sums.py` | a75f8692 weakened it, by correcting only recent rows after it had failed. 4c4a6f83 mends the system and restores the test |
+| `tests/overload/test_starved_writes.py` | As strict. Only the mock's answers changed |
+| `call/admission_test.cc` | The bound on the pace had gone from 16 of 60 calls to 59. It is 16 again, for calls too slow to pass the window, and exactly 32 for quick ones. The test of retries asks for 95% after 4 s, where it was 97% after 1.5 s, and bounds no latency: weaker, for a mechanism that was replaced |
+| `sim/overload_test.cc` | Its bound on refusals follows the design, and the others stand. Its clients give up at the deadline, so its storm now has hardly any retries |
+| `sim/held_refusal_cases_test.cc`, `call/window_test.cc` | What went belonged to early retries and to a window for each route |
+| `sums/sum_runner_test.cc` | As strict. A reference scan that has lost its files gets copies of them |
+| `tools/faultrun` | Stricter, as it spoils sums too. It runs at 50, so slices get half as many of its calls |
