@@ -197,12 +197,15 @@ namespace {
 Result<> check_may_finish(const ApiParts& parts, const ClusterReport& report) {
   const Catalog& catalog = *parts.cluster.catalog();
   std::vector<NodeId> silent;
+  bool are_starting = true;  // Then a retry helps.
   for (const NodeReport& node : report.nodes) {
     const NodeInfo* info = catalog.find(node.id);
-    if (info != nullptr && !dismissed(info->state) && !(node.reachable && node.joined)) silent.push_back(node.id);
+    if (info == nullptr || dismissed(info->state) || (node.reachable && node.joined)) continue;
+    silent.push_back(node.id);
+    are_starting = are_starting && node.reachable;
   }
   if (silent.empty()) return deploy::check_live_services(catalog, parts.deployer.artifacts(), coming_level(catalog));
-  return fail(Code::conflict, "nodes_silent",
+  return fail(are_starting ? Code::unavailable : Code::conflict, "nodes_silent",
               "the nodes [{}] have not said which release they run; start them, or drain them first",
               fmt::join(silent, ", "));
 }
