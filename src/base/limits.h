@@ -155,8 +155,8 @@ struct Limits {
   // counted. Off, since each costs a scan of its window. Tests turn it on; so may whoever suspects the caches. See
   // journal/adding-up.md.
   OrZero<std::uint32_t> compare_reuse_one_in = 0;
-  // Of the orders that stored sums can answer, the share that they do. The rest take slices. Off until both ways have
-  // been measured side by side, for which a value between 0 and 100 serves.
+  // The share of orders that stored sums answer in place of slices. A new window then costs 0.4 times as much, but a
+  // repeated one 2.3 times, so it is off. Turn it on where most windows are new. See journal/stored-sums.md.
   OrZero<std::uint32_t> stored_sums_percent = 0;
 };
 
