@@ -150,8 +150,8 @@ def test_partitions_that_have_left_a_forked_node_keep_their_rows(
     def moved() -> set[int]:
         return {one["id"] for one in cluster.await_healthy()["partitions"] if 1 not in one["replicas"]}
 
-    def read(key: int) -> Any:
-        return cluster.retrying("GET", f"/v1/tables/t/rows?key={key}", node=2).ok()
+    def read(key: int, node: int = 2) -> Any:
+        return cluster.retrying("GET", f"/v1/tables/t/rows?key={key}", node=node).ok()
 
     eventually(moved, "a partition to leave")
     cluster.insert("t", [{"id": key} for key in range(40)])
@@ -163,7 +163,13 @@ def test_partitions_that_have_left_a_forked_node_keep_their_rows(
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     shutil.rmtree(next(link.parent for link in boot_memory.glob("*/owner") if link.samefile(cluster.data_dir(1))))
+    # A copy that hears from the others before it has elected itself has no history of its own, and is simply removed.
+    for node in cluster.ids[1:]:
+        cluster.pause(node)
     with running(vouched_by_mistake(command)):
+        assert {answer["partition"] for key in keys if not (answer := read(key, node=1))["rows"]} == partitions
+        for node in cluster.ids[1:]:
+            cluster.resume(node)
         eventually(lambda: partitions <= set_aside(cluster), "the forks to be seen")
         assert [key for key in keys if not read(key)["rows"]] == []
         assert [cluster.metric("replicas_set_aside", node) for node in cluster.ids[1:]] == [0] * (nodes - 1)
