@@ -1,4 +1,6 @@
-# What staging and the new contract of sources cost
+# What 0.9.0 costs
+
+## Staging and the new contract of sources
 
 Every write now looks at its table's stage, mirror and closure, and every call at whether its tables are being swapped. Services are built with a check of `size_t`.
 So 305858cc and 5ba39e2b ran in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine:
@@ -19,3 +21,79 @@ Every call was on time, and none of the 21,000 to 24,000 answers that each run c
 The median of CPU is 3% higher for `recent` and 3% lower for `history`. Each run draws its own calls, and those of `history` matched 6% fewer rows in the runs of 5ba39e2b, so neither is a gain or a cost.
 
 The goodput and larger ledgers were not timed. Nor was a later change to the check of `size_t`, which adds 30 KB to the risk service. [postgres-copies.md](postgres-copies.md) has the follower's times.
+
+## The new admission on a rack
+
+bc7b3eea and 5158dfca ran in turn, three times each, on the same kind of machine. Both were driven by the scripts and the driver of 5158dfca. Two racks ran side by side, on 16 cores each and one disk:
+
+```sh
+bench/scenarios --size rack --build BUILD --dir COPY --cpus CORES --base-port PORT --menu-seed 7 --warmup 20 --seconds 0 --goodput 4000 --only SCENARIOS
+```
+
+One ran `3x` and `10x_new_keys`, and the other `analysts`, `bulk_load` and `3x_crowd`. Each run began on a fresh copy of a folder that its own build had loaded and warmed. Answers were checked, and none was wrong in the scenarios below.
+**`10x_new_keys` and `3x_crowd` have no figures.** Our limit of 175 s for a command cut them off in every run of both builds.
+
+The goodput was assumed, and too low. So `3x`, at 12,000 calls/s, was about twice what the rack answers. During the last run of 5158dfca the machine's host was busy.
+
+| Scenario | Figure | bc7b3eea | 5158dfca |
+|---|---|---|---|
+| `3x` | held, % of 4,000 calls/s | 166, 166, 150 | 157, 145, 137 |
+| | the worst second, % | 126, 111, 81 | 108, 91, 104 |
+| | normal after, s | 0.3, 0.6, 0.6 | 1.0, 1.0, 1.2 |
+| | attempts a second | 13,193; 13,516; 13,442 | 25,495; 26,604; 27,415 |
+| | refused as overloaded | 79,805; 80,446; 89,932 | 68,198; 72,691; 72,872 |
+| | late | 34; 418; 86 | 17,842; 21,158; 25,135 |
+| | failed at the deadline | 74; 184; 393 | 0; 0; 0 |
+| | writes' p99, ms | 20, 19, 20 | 20, 20, 31 |
+| `bulk_load` | on time, % | 74.1, 74.5, 63.0 | 95.2, 92.4, 81.4 |
+| | p99, ms | 977; 789; 780 | 1,061; 1,117; 1,321 |
+| | writes' p99, ms | 187, 187, 208 | 166, 194, 210 |
+| | bodies of 100,000 rows loaded | 633, 607, 558 | 690, 584, 549 |
+| `analysts` | on time, % | 100, 100, 100 | 100, 100, 100 |
+| | p99, ms | 66, 56, 56 | 50, 53, 59 |
+| | queries answered | 61, 56, 52 | 101, 91, 86 |
+
+In every storm the other principal had all its calls on time, all 150 health checks passed, no write was refused and no election was held.
+
+**A plain storm got worse.** The median of what held is 13% lower, and a tenth or more of the storm's calls are answered after their 800 ms. Attempts doubled, probably because a refusal is now held and the client repeats a silent call after 400 ms.
+We did not establish why the calls are late. The storms that [the new admission](one-admission.md) was made for are the two that were cut off.
+
+**Beside a load, fewer calls miss, but the target of 99.9% is not met.** On both builds the calls were disturbed for all of the load's 20 s. The shares are those of a run of about 35 s.
+
+## Slices and stored sums on a true host
+
+```sh
+bench/true-host --dir D --only peak idle --warmup 90 --seconds 45 --idle-seconds 5 --menu-seed 7
+```
+
+5a535d59 ran with its defaults, which are slices, and with `--up=--set=stored_sums_percent=100`. They ran in turn, three times each, on the same kind of machine and at 2,000 calls/s. All caps held.
+The second and third runs of slices had 60 s of warm-up. All used one folder, which bc7b3eea had loaded. A start at 0 removes the stored sums, so each of their runs began from none.
+
+**bc7b3eea was not measured.** The disk had no room for a copy of the folder, and that build may not read what the later one writes. So this does not show what the work between them costs the default path.
+
+Each run checked about 4,300 answers exactly and 8,500 by bounds, and none was wrong. A range is over the three hosts. A host can have 80% of its core.
+
+| Path | Run | On time | p50, p99, p99.9, ms | Core, % | Reads/s | Process, MiB | Bytes a row | Core in the 5 s without calls, % |
+|---|---|---|---|---|---|---|---|---|
+| Slices | 1 | all 89,356 | 27, 79, 121 | 78-79 | 501-828 | 1,338-1,468 | 24.6 | 55-77 |
+| | 2 | all 89,311 | 28, 96, 147 | 79 | 606-776 | 1,491-1,534 | 25.7 | 77-78 |
+| | 3 | all 89,975 | 27, 62, 91 | 78-79 | 750-916 | 1,562-1,634 | 27.3 | 77 |
+| Stored sums | 1 | all 89,870 | 34, 108, 153 | 78-79 | 795-1,135 | 515-563 | 27.0 | 73-76 |
+| | 2 | all 90,097 | 34, 115, 173 | 64-65 | 1,424-1,588 | 563-621 | 30.5 | 12 |
+| | 3 | all 89,806 | 47, 358, 483 | 67-70 | 1,334-1,429 | 569-604 | 32.1 | 12-14 |
+
+Stored sums take under half the memory, and have the worse latency in every run. Neither path meets the target of 40% of the core.
+
+In four runs the hosts stayed busy without calls, so their share of the core includes background work. We think that slices or sums were still being made, but took no profile. These short runs do not show a steady state.
+The second and third commands of stored sums took 55 s longer than the first. We did not see where, and the hosts may have made sums in that time. So these runs do not time a cold start either.
+
+### An earlier run
+
+70b5ddb6, from before the new admission, also ran on one folder, with 90 s of warm-up and 45 s at 2,000 calls/s. Each run of stored sums began from none. About 4,200 answers a run were checked exactly, and none was wrong.
+
+| Path | On time, % | p99, ms | Core, % | Reads/s | Process, GB |
+|---|---|---|---|---|---|
+| Slices | 99.849, 100, 100 | 315, 88, 112 | 77 (still cold), 62-65, 60-65 | 1,030-1,760 | 1.5-1.9 |
+| Stored sums | 93.655, 95.777, 98.164 | 711, 739, 562 | 77-79 | 1,860-2,240 | 1.4-1.7 |
+
+Since then stored sums have stopped missing calls. Slices took 60-65% of the core once warm, and 78-79% in all three later runs, with half the reads. The two commits did not run side by side, and we did not establish the cause.
