@@ -156,7 +156,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [bugs-simulation.md](bugs-simulation.md) | bugs that the simulator found |
 | [cost-of-0.7.md](cost-of-0.7.md) | 0.6.0 against the first stored tree and the tuned one, in turn on an idle machine |
 | [cost-of-0.8.md](cost-of-0.8.md) | what the fixes of 0.8.0 cost: nothing that shows at 2,000 calls/s |
-| [cost-of-0.9.md](cost-of-0.9.md) | the same for staging and the new contract of sources |
+| [cost-of-0.9.md](cost-of-0.9.md) | the same for staging, the new admission and stored sums |
 | [upgrade-to-level-3.md](upgrade-to-level-3.md) | the upgrade from 0.8.0, tried with the real programs |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |

@@ -206,6 +206,11 @@ In three runs a node was still copying partitions 120 s after a kill, a loss of 
 Each passed when its seed was run again, which proves nothing about the first outcome. In the second run of the rescue, 85% of the samples of working `storage` threads waited for the shared disk, and removing a run's folder took minutes.
 So the disk is the likely cause. It is not proved, and the new rules of compaction and of background work were not ruled out.
 
+### After the last fix
+
+The same checker ran once more on 5a535d59, with the machine to itself: ten runs side by side, and then the one of 50 nodes and 1,200 partitions, whose first start had found a port taken.
+No promise was broken in 66,552 answers and 339 faults, and every run recovered in time. Three of the runs used stored sums, for 80,197 orders.
+
 ### Changed tests
 
 | Test | Verdict |
