@@ -31,7 +31,7 @@ bench/scenarios --size rack --build BUILD --dir COPY --cpus CORES --base-port PO
 ```
 
 One ran `3x` and `10x_new_keys`, and the other `analysts`, `bulk_load` and `3x_crowd`. Each run began on a fresh copy of a folder that its own build had loaded and warmed. Answers were checked, and none was wrong in the scenarios below.
-**`10x_new_keys` and `3x_crowd` have no figures.** Our limit of 175 s for a command cut them off in every run of both builds.
+**`10x_new_keys` and `3x_crowd` have no comparison.** Our limit of 175 s for a command cut them off in every run of both builds.
 
 The goodput was assumed, and too low. So `3x`, at 12,000 calls/s, was about twice what the rack answers. During the last run of 5158dfca the machine's host was busy.
 
@@ -59,6 +59,17 @@ In every storm the other principal had all its calls on time, all 150 health che
 We did not establish why the calls are late. The storms that [the new admission](one-admission.md) was made for are the two that were cut off.
 
 **Beside a load, fewer calls miss, but the target of 99.9% is not met.** On both builds the calls were disturbed for all of the load's 20 s. The shares are those of a run of about 35 s.
+
+### The two storms that were cut off
+
+Each then ran once on 5a535d59 alone, side by side, on a newly loaded rack with 35 s of warm-up. The goodput was again given as 4,000. No checked answer was wrong, all 150 health checks passed and no election was held.
+
+| Storm | Held; the worst second | Normal after | Attempts a second | Refused; late; other misses | Another principal on time | Writes |
+|---|---|---|---|---|---|---|
+| `10x_new_keys` | 179%; 134% | 0.5 s | 40,088 | 493,295; 451; 351 | 100% | p99 38 ms, 3 refusals |
+| `3x_crowd` | 94%; **68%** | 1.1 s | 30,303 | 97,365; 25,929; 0 | **98.9%** | p99 42 ms |
+
+The crowd misses the targets of 70% in every second and 99.9% for another principal, although the assumed goodput is too low.
 
 ## Slices and stored sums on a true host
 
