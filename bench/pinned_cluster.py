@@ -192,9 +192,7 @@ def prepare(cluster: Pinned) -> None:
     """
     layout = cluster.layout
     shape = ["--nodes", layout.hosts, "--gateways", layout.gateways, "--partitions", layout.partitions]
-    # A node that starts without this limit removes its stored sums.
-    sums = [option for option in cluster.args.up if option.startswith("--set=stored_sums_percent=")]
-    with cluster.running(*shape, "--replicas", layout.replicas, "--zones", layout.replicas, *sums):
+    with cluster.running(*shape, "--replicas", layout.replicas, "--zones", layout.replicas):
         cluster.load_once(cluster.args.ledger)
 
 

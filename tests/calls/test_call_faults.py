@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import uuid
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -66,34 +65,16 @@ def test_partitions_that_are_asked_for_again_do_not_put_a_call_over_its_cap(
     assert [reply.ok() for reply in replies] == [40] * 12
 
 
-def test_an_abridged_top_counts_only_the_bytes_that_it_holds(start_cluster: StartCluster, wasm: Path) -> None:
+def test_a_repeated_top_fits_a_small_store_of_kept_tallies(start_cluster: StartCluster, wasm: Path) -> None:
     rows = (Payment(n, n, card=n % 3000 if n % 2 else n % 64 // 2 * (n % 8 // 2)) for n in range(100_000))
-    limits = {"slice_rows": 4096, "kept_tally_bytes": "2MiB"}
+    limits = {"block_rows": 4096, "kept_tally_bytes": "2MiB"}
     cluster = payments.serve(start_cluster(nodes=1, replicas=1, partitions=2, limits=limits), wasm, rows)
     window = {"from": 0, "to": 100_000}
     for _ in range(10):
-        assert (
-            cluster.request("POST", "/services/payments/top-card-with-accounts", window, headers=PATIENT).ok()[0][
-                "card"
-            ]
-            == 0
-        )
-    assert cluster.metric("slice_orders_total", 1) > 0
-
-
-def test_a_purge_takes_the_values_that_calls_filtered_by(start_cluster: StartCluster, wasm: Path) -> None:
-    name = f"{uuid.uuid4().hex}@example.com"
-    rows = (Payment(1 + n % 99, n) if n % 10 else Payment(0, n, payee=name) for n in range(30_000))
-    cluster = payments.serve(start_cluster(partitions=3, limits={"slice_rows": 1024}), wasm, rows)
-
-    def holders() -> list[Path]:
-        return [path for path in cluster.dir.glob("node-*/cluster/habits*") if name.encode() in path.read_bytes()]
-
-    eventually(lambda: cluster.call("payments/paid", {"payees": [name]}).ok() == 3000 and holders(), "a habit")
-    eventually(lambda: list(cluster.dir.glob("node-*/groups/*/*.slices.derived")), "stored slices")
-    cluster.retrying("DELETE", "/v1/tables/pay/rows?key=0").ok()
-    cluster.retrying("POST", "/v1/tables/pay/purge").ok()
-    assert not holders() and not list(cluster.dir.glob("node-*/groups/*/*.slices.derived"))
+        [winner, *_] = cluster.request(
+            "POST", "/services/payments/top-card-with-accounts", window, headers=PATIENT
+        ).ok()
+        assert winner["card"] == 0
 
 
 def test_a_call_that_never_started_has_not_expired(start_cluster: StartCluster, wasm: Path) -> None:

@@ -43,17 +43,13 @@ def sales(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
 
 def test_the_slowest_partition_of_a_receipt_is_not_merely_the_largest(sales: Cluster) -> None:
     eventually(lambda: sum(one["rows"] > 0 for one in sales.status()["partitions"]) == 2, "two partitions with rows")
-    from_slices = 0
     for start in range(EARLY_ROWS + 1, EARLY_ROWS + 9):
         answer = sales.retrying("POST", "/services/app/total", {"from": start}, headers={"Tallyhost-Receipt": "full"})
         partitions = sales.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}/receipt").ok()[
             "partitions"
         ]
         [worked] = [one for one in partitions if one["rows"] > 0]
-        if worked["served"] == "slices":
-            from_slices += 1
-            assert worked["run_us"] == max(one["run_us"] for one in partitions)
-    assert from_slices > 0
+        assert worked["run_us"] == max(one["run_us"] for one in partitions)
 
 
 def test_work_that_misses_its_deadline_counts_as_load(sales: Cluster) -> None:

@@ -1,4 +1,4 @@
-"""Random queries give DuckDB's answers: from scans and from slices, after writes, and through a failover."""
+"""Random queries give DuckDB's answers: from scans and from stored sums, after writes, and through a failover."""
 
 import json
 import os
@@ -17,7 +17,7 @@ from test_old_keys import upgrade
 # For a longer run, name other seeds, as in TALLYHOST_QUERY_SEEDS=100-199.
 FIRST, LAST = map(int, os.environ.get("TALLYHOST_QUERY_SEEDS", "1-2").split("-"))
 SEEDS = pytest.mark.parametrize("seed", range(FIRST, LAST + 1))
-LIMITS = {"slice_rows": 1024, "block_rows": 1024, "memory_table_rows": 512, "compare_reuse_one_in": 1}
+LIMITS = {"block_rows": 1024, "memory_table_rows": 512, "compare_reuse_one_in": 1}
 
 
 @SEEDS
@@ -87,7 +87,7 @@ def test_random_statements_before_an_upgrade_has_finished(start_cluster: StartCl
 
 
 @SEEDS
-def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> None:
+def test_sums_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> None:
     cluster = start_cluster(partitions=4, limits=LIMITS)
     twins = Twins(cluster, "t", seed, rows=20_000)
     questions = Questions(random.Random(-seed), twins.table)
@@ -103,21 +103,22 @@ def test_slices_writes_and_a_failover(start_cluster: StartCluster, seed: int) ->
             twins.compare(sql)
         twins.change(added=200, touched=30)
     others = [node for node in cluster.ids if node != leader]
-    assert sum(cluster.metric("slice_orders_total", node) for node in others) > 0
+    assert sum(cluster.metric("sums_orders_total", node) for node in others) > 0
     assert sum(cluster.metric("reuse_differences_total", node) for node in cluster.ids) == 0
 
 
-def test_a_restarted_node_reads_the_slices_of_a_query_from_its_disk(start_cluster: StartCluster) -> None:
+def test_a_restarted_node_reads_the_sums_of_a_query_from_its_disk(start_cluster: StartCluster) -> None:
     cluster = start_cluster(nodes=1, replicas=1, partitions=2, limits=LIMITS)
     twins = Twins(cluster, "t", seed=1, rows=20_000)
     sql = "select kind, sum(price), count(*) filter (where flag or score > 50) as n from t group by 1 order by 1"
-    eventually(lambda: twins.compare(sql) and cluster.metric("slice_file_bytes", 1) > 0, "files")
-    rounds = cluster.metric("slice_rounds_total", 1)
-    eventually(lambda: cluster.metric("slice_rounds_total", 1) > rounds, "the end of the round")
+    eventually(lambda: twins.compare(sql) and cluster.metric("sums_orders_total", 1) > 0, "stored sums")
+    eventually(lambda: len(list(cluster.dir.glob("node-1/sums/*/*/index"))) == 2, "their indexes")
+    eventually(lambda: list(cluster.dir.glob("node-1/menu/menu.derived")), "the stored menu")
+    files = set(cluster.dir.glob("node-1/sums/*/*/*.sums"))
     cluster.stop(1)
     cluster.start(1)
-    assert twins.compare(sql) == "rows"
-    eventually(lambda: cluster.metric("slice_files_read_total", 1) > 0, "files to be read")
+    eventually(lambda: twins.compare(sql) == "rows" and cluster.metric("sums_orders_total", 1) > 0, "their use")
+    assert len(files & set(cluster.dir.glob("node-1/sums/*/*/*.sums"))) > len(files) / 2
 
 
 def test_caps_hold_and_rankings_fit_them(start_cluster: StartCluster) -> None:

@@ -58,11 +58,10 @@ def test_the_latest_rows_are_found_though_one_lies_far_after_the_others(visits: 
     assert [row["visitor"] for row in visits.call("app/latest", {}).ok()] == [ROWS, ROWS - 1, ROWS - 2]
 
 
-def test_slices_answer_a_local_top_of_more_keys_than_its_cap(visits: Cluster) -> None:
+def test_a_repeated_local_top_may_have_more_keys_than_its_cap(visits: Cluster) -> None:
     for first in range(0, 800, 100):
         expected = sorted(range(first, ROWS), key=lambda n: (-amount_of(n), n))[:3]
         assert visits.call("app/best", {"from": first, "to": ROWS}).ok() == expected
-    assert sum(visits.metric("slice_orders_total", node) for node in visits.ids) > 0
 
 
 @pytest.mark.parametrize("nodes", [1, 6])

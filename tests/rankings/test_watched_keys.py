@@ -16,7 +16,6 @@ START_S = 1_767_225_600
 ROWS, KEYS, K = 120_000, 3000, 5
 LEADER = 0x1234_5678_9ABC_0000  # The first of the keys.
 LIMITS = {
-    "stored_sums_percent": 100,
     "block_rows": 2048,
     "memory_table_rows": 512,
     "slicing_patience": "2s",  # Audits of the latest rows come as often.

@@ -8,9 +8,8 @@ from pathlib import Path
 from typing import Any
 
 from conftest import StartCluster
-from harness import ROOT, Cluster, eventually, tallyhost
-from stages import ROWS, Stage, Table
-from test_slices import COMPARING, LIMITS, SMALL_BLOCKS, Year, leaders
+from harness import ROOT, Cluster, tallyhost
+from stages import ROWS, Table
 
 SWAPS = 25
 PATIENT = {"Tallyhost-Deadline-Ms": "10000"}
@@ -82,20 +81,3 @@ def test_no_read_fails_or_mixes_generations(start_cluster: StartCluster, tmp_pat
             stop.set()
         assert all(each.result() > 0 for each in running)
     assert exported_generations(cluster, tmp_path / "last") == [SWAPS] * ROWS
-
-
-def test_long_windows_have_their_slices_at_the_swap(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(partitions=3, limits=LIMITS | SMALL_BLOCKS | COMPARING | {"stage_lease": "10min"})
-    year = Year(cluster)
-    eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
-    for _ in range(6):
-        year.ask()
-    assert all(cluster.metric("slice_waits_total", node) > 0 for node in cluster.ids)
-
-    table = Table(cluster, "activity", schema=None)
-    stage = Stage(table, table.try_to_begin().ok()["stage"], {})
-    year.rows = {number: {**row, "amount": row["amount"] + 1} for number, row in year.rows.items()}
-    stage.write(list(year.rows.values())).ok()
-    eventually(lambda: not stage.send("POST", "/slices").ok()["preparing"], "the stage's slices")
-    stage.swap().ok()
-    year.ask_warm(cluster.ids)

@@ -221,7 +221,7 @@ def test_s1_a_stage_that_is_wrongly_marked_gives_the_plain_answer(
         assert answers(cluster, "distinct") == [500]
         assert answers(cluster, "distinct", {"devices": list(range(100))}) == [100]
         assert answers(cluster, "reads-back") == [count]
-    assert total(cluster, "tallyhost_slice_orders_total") == 0
+    assert total(cluster, "tallyhost_sums_orders_total") == 0
 
 
 def test_s1_a_mark_that_is_wrong_only_for_some_arguments_changes_no_answer(
@@ -237,12 +237,11 @@ def test_s1_a_mark_that_is_wrong_only_for_some_arguments_changes_no_answer(
 
 def test_s1_sound_stages_keep_their_shortcuts(start_cluster: StartCluster, source: Path) -> None:
     rows = [reading(n, site=f"s{n % 700}", level=n % 89 or None) for n in range(9000)]
-    cluster = serve(start_cluster(limits={"compare_reuse_one_in": 1}), source, rows)
+    cluster = serve(start_cluster(limits={"compare_reuse_one_in": 1, "block_rows": 256}), source, rows)
     for route in ("site/min", "site/max", "device/min", "device/max", "device/float-sum"):
         assert len(answers(cluster, route, {"k": 3})) == 1
-    assert answers(cluster, "count") == [9000]
-    assert total(cluster, "tallyhost_slice_orders_total") > 0
-    assert total(cluster, "tallyhost_reuse_comparisons_total") > 0
+    eventually(lambda: answers(cluster, "count") == [9000] and total(cluster, "tallyhost_sums_orders_total") > 0)
+    eventually(lambda: total(cluster, "tallyhost_reuse_comparisons_total") > 0, "plain runs")
     assert total(cluster, "tallyhost_reuse_differences_total") == 0
 
 

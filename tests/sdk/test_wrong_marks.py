@@ -13,7 +13,7 @@ from payments import Payment
 ROWS = 120_000
 ACCOUNT = 7
 DISPUTED = {40_000, 60_000, 80_000}
-LIMITS = {"slice_rows": 4096, "block_rows": 4096, "memory_table_rows": 1024}
+LIMITS = {"block_rows": 4096, "memory_table_rows": 1024}
 
 
 @pytest.fixture(scope="module")
@@ -31,8 +31,8 @@ def answers(cluster: Cluster, route: str, calls: int = 30) -> set[int]:
     return {cluster.call(f"payments/{route}", window).ok() for window in windows}
 
 
-def slice_orders(cluster: Cluster) -> float:
-    return sum(cluster.metric("slice_orders_total", node) for node in cluster.ids)
+def sums_orders(cluster: Cluster) -> float:
+    return sum(cluster.metric("sums_orders_total", node) for node in cluster.ids)
 
 
 def test_a_member_that_only_rare_rows_add_to_is_right(start_cluster: StartCluster, wasm: Path) -> None:
@@ -41,7 +41,7 @@ def test_a_member_that_only_rare_rows_add_to_is_right(start_cluster: StartCluste
     assert answers(cluster, "disputed-thrice") == {1}
 
 
-def test_rare_rows_that_come_later_count_once_and_a_row_function_keeps_its_slices(
+def test_rare_rows_that_come_later_count_once_and_a_row_function_keeps_its_sums(
     start_cluster: StartCluster, wasm: Path
 ) -> None:
     cluster = serve(start_cluster, wasm, set())
@@ -51,22 +51,22 @@ def test_rare_rows_that_come_later_count_once_and_a_row_function_keeps_its_slice
         payments.insert(cluster, [Payment(ACCOUNT, n, disputed=1)])
         payments.insert(cluster, (Payment(ACCOUNT, ts) for ts in range(n + 1, n + 2000)))
         assert answers(cluster, "disputed-once", 10) == {1}
-    before = slice_orders(cluster)
+    before = sums_orders(cluster)
     assert answers(cluster, "disputes") == {len(DISPUTED)}
-    assert slice_orders(cluster) > before
+    assert sums_orders(cluster) > before
 
 
-def test_no_host_slices_a_marked_stage_before_or_after_a_restart(start_cluster: StartCluster, wasm: Path) -> None:
+def test_no_host_sums_a_marked_stage_before_or_after_a_restart(start_cluster: StartCluster, wasm: Path) -> None:
     """Only one partition has the rows that show the slip."""
     cluster = serve(start_cluster, wasm, DISPUTED)
     assert answers(cluster, "disputed-once") == {1}
-    assert slice_orders(cluster) == 0
+    assert sums_orders(cluster) == 0
     for node in cluster.ids:
         cluster.stop(node)
     for node in cluster.ids:
         cluster.start(node)
     assert answers(cluster, "disputed-once") == {1}
-    assert slice_orders(cluster) == 0
+    assert sums_orders(cluster) == 0
 
 
 def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
@@ -77,7 +77,7 @@ def test_rare_rows_that_add_to_a_common_member_never_give_a_wrong_answer(
 
 def repeated_answers(cluster: Cluster, route: str, question: dict[str, int]) -> set[int]:
     seen = {cluster.call(f"payments/{route}", question).ok() for _ in range(30)}
-    assert slice_orders(cluster) == 0
+    assert sums_orders(cluster) == 0
     return seen
 
 
@@ -116,10 +116,10 @@ def test_rare_rows_that_come_after_the_check_and_add_to_a_common_member_never_gi
 def test_a_marked_stage_is_right_after_a_restore(start_cluster: StartCluster, wasm: Path, tmp_path: Path) -> None:
     cluster = serve(start_cluster, wasm, DISPUTED)
     assert answers(cluster, "disputed-once") == {1}
-    assert slice_orders(cluster) == 0
+    assert sums_orders(cluster) == 0
     cluster.cli("backup", tmp_path / "backup")
     cluster.down()
     restored = start_cluster(partitions=3, limits=LIMITS)
     restored.cli("restore", tmp_path / "backup")
     assert answers(restored, "disputed-once") == {1}
-    assert slice_orders(restored) == 0
+    assert sums_orders(restored) == 0

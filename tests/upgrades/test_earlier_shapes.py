@@ -6,8 +6,8 @@ from conftest import StartCluster
 from earlier_services import module, start_unfinished
 
 PARTITIONS, ACCOUNTS, MEMBERS, SALES = 4, 100, 40, 20_000
-# Under these, a `row` stage would soon have slices.
-LIMITS = {"slice_rows": 64}
+# Under these, a `row` stage would soon have stored sums.
+LIMITS = {"block_rows": 64}
 
 
 def test_marked_stages_run_plainly_and_two_loops_need_a_rebuild(start_cluster: StartCluster, tmp_path: Path) -> None:
@@ -23,7 +23,7 @@ def test_marked_stages_run_plainly_and_two_loops_need_a_rebuild(start_cluster: S
     for _ in range(20):
         assert cluster.call("old/accounts", {}).ok() == ACCOUNTS
         assert cluster.call("old/partitions", {}).ok() == PARTITIONS
-    assert cluster.metric("slice_orders_total", 1) == 0
+    assert cluster.metric("sums_orders_total", 1) == 0
     assert cluster.call("old/of-members", {}).ok() == SALES * MEMBERS // ACCOUNTS
     refusal = cluster.call("old/two-loops", {})
     assert (refusal.status, refusal.json()["reason"]) == (500, "needs_rebuild")

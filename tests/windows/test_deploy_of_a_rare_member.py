@@ -60,14 +60,14 @@ def test_a_deploy_under_a_member_that_nothing_adds_to_misses_no_deadline(
     def ask_each() -> Counter[int]:
         return Counter(cluster.request("POST", "/services/payments/summary", each).status for each in questions * 3)
 
-    def all_come_from_slices() -> bool:
+    def all_come_from_sums() -> bool:
         """A plain run takes several times as long."""
         quick = {"Tallyhost-Deadline-Ms": "100"}
         answers = [cluster.request("POST", "/services/payments/summary", each, headers=quick) for each in questions]
         return all(answer.status == 200 for answer in answers)
 
     second = build(tmp_path, 2)
-    eventually(all_come_from_slices, "the slices of the first version")
+    eventually(all_come_from_sums, "the sums of the first version")
     assert ask_each() == {200: 24}
-    cluster.deploy("payments", second)  # It makes the slices of these habits ahead.
+    cluster.deploy("payments", second)  # It makes the sums of these calls ahead.
     assert ask_each() == {200: 24}

@@ -32,7 +32,7 @@ struct Summary {
 TH_ROUTE("POST /summary", Summary);
 """
 ROWS = 120_000
-LIMITS = {"slice_rows": 4096, "block_rows": 4096, "memory_table_rows": 1024}
+LIMITS = {"block_rows": 4096, "memory_table_rows": 1024}
 
 
 @pytest.mark.serial
@@ -46,7 +46,7 @@ def test_a_long_window_is_answered_after_the_first_rare_row(
     payments.serve(cluster, tmp_path / "app.wasm", (Payment(n % 500, n) for n in range(ROWS)))
 
     def await_answer(seconds: float) -> int:
-        """The deadline is enough for slices, and not for a plain run."""
+        """The deadline is enough for stored sums, and not for a plain run."""
         end = time.monotonic() + seconds
         while True:
             window = {"from": 0, "to": 2 * ROWS}

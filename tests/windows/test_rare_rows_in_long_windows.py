@@ -54,7 +54,7 @@ struct OpenDisputes {
 TH_ROUTE("POST /open", OpenDisputes);
 """
 ROWS = 120_000
-LIMITS = {"slice_rows": 4096, "block_rows": 4096, "memory_table_rows": 1024}
+LIMITS = {"block_rows": 4096, "memory_table_rows": 1024}
 CLOSED_SOON = {35_000: Payment(7, 35_000, card=1), 39_500: Payment(7, 39_500, card=2)}
 
 
@@ -72,7 +72,7 @@ def serve(start_cluster: StartCluster, module: Path, rare: dict[int, Payment]) -
 
 
 def answers(cluster: Cluster, route: str, first: int = 0) -> set[int]:
-    """Of calls before, during and after slices are made."""
+    """Of calls before, during and after stored sums are made."""
     seen = set()
     for _ in range(25):
         seen.add(cluster.call(f"payments/{route}", {"from": first, "to": ROWS}).ok())
@@ -85,7 +85,7 @@ def test_a_row_outside_the_window_causes_no_final_refusal(start_cluster: StartCl
     assert answers(cluster, "total", first=20_000) == {ROWS - 20_000}
 
 
-def test_a_member_that_only_slices_add_to_is_never_used(start_cluster: StartCluster, module: Path) -> None:
+def test_a_member_that_only_stored_sums_add_to_is_never_used(start_cluster: StartCluster, module: Path) -> None:
     assert answers(serve(start_cluster, module, CLOSED_SOON), "open") == {0}
 
 

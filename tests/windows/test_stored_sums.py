@@ -10,13 +10,17 @@ from pathlib import Path
 
 import payments
 from conftest import StartCluster
+from dashboard import ROWS, Year
 from harness import ROOT, Cluster, eventually, tallyhost
 from payments import Payment
 from stages import Stage, Table
-from test_slices import COMPARING, ROWS, SMALL_BLOCKS, Year, leaders
 
 STEADY = {"steady_after": "1s", "balance_above_percent": 100, "balance_from_rows": 10**9}
-LIMITS = {"stored_sums_percent": 100, "stage_lease": "10min"} | STEADY | SMALL_BLOCKS | COMPARING
+LIMITS = STEADY | {"stage_lease": "10min", "block_rows": 1024, "memory_table_rows": 1024, "compare_reuse_one_in": 1}
+
+
+def leaders(cluster: Cluster) -> set[int]:
+    return {partition["leader"] for partition in cluster.status()["partitions"]}
 
 
 def total(cluster: Cluster, metric: str, nodes: Iterable[int]) -> float:
@@ -34,8 +38,8 @@ def await_replicas(cluster: Cluster) -> None:
     eventually(lambda: total(cluster, "sums_cold_replicas", cluster.ids) == 0, "the sums of all replicas")
 
 
-def warm_year(start_cluster: StartCluster) -> Year:
-    cluster = start_cluster(partitions=3, limits=LIMITS)
+def warm_year(start_cluster: StartCluster, partitions: int = 3) -> Year:
+    cluster = start_cluster(partitions=partitions, limits=LIMITS)
     year = Year(cluster)
     eventually(lambda: leaders(cluster) == {1, 2, 3}, "a partition for each node")
     assert not reads_few_rows(year, cluster.ids)
@@ -70,6 +74,16 @@ def test_a_failover_a_new_disk_and_a_restart_of_all_find_the_sums(start_cluster:
     await_replicas(cluster)
     assert reads_few_rows(year, cluster.ids)
     assert total(cluster, "reuse_differences_total", cluster.ids) == 0
+
+
+def test_a_new_node_makes_its_sums_before_it_leads(start_cluster: StartCluster) -> None:
+    year = warm_year(start_cluster, partitions=4)
+    cluster = year.cluster
+    cluster.up(LIMITS, nodes=4)
+    eventually(lambda: leaders(cluster) == {1, 2, 3, 4}, "the new node to lead")
+    assert reads_few_rows(year, cluster.ids)
+    cluster.cli("drain", 1)
+    assert reads_few_rows(year, (2, 3, 4))
 
 
 def test_a_deploy_and_a_swap_wait_for_their_sums(start_cluster: StartCluster, tmp_path: Path) -> None:

@@ -130,7 +130,7 @@ Result<std::uint64_t> parse_size(std::string_view text) {
 Limits limits_for_memory(std::uint64_t memory_bytes, bool reads_stored_sums) {
   constexpr std::uint64_t kUsualMiB = 4_GiB / 1_MiB;
   const std::uint64_t memory_mib = std::max<std::uint64_t>(memory_bytes / 1_MiB, kUsualMiB / 16);
-  Limits limits;
+  Limits limits{.stored_sums_percent = reads_stored_sums ? 100U : 0U};
   if (reads_stored_sums) limits.row_cache_bytes = 384_MiB;
   limits.row_cache_bytes = limits.row_cache_bytes / kUsualMiB * memory_mib / 1_MiB * 1_MiB;
   const auto shrink = [mib = std::min(memory_mib, kUsualMiB)](auto&... sizes) {
