@@ -105,7 +105,10 @@ void Block::read_ahead() const {
 }
 
 void Block::pass_by() const {
-  if (const auto file = file_.get(); strip_reads_.exchange(0) < kStripReadsInUse && file) file->forget_pages();
+  const auto file = file_.get();
+  if (strip_reads_.exchange(0) >= kStripReadsInUse || !file) return;
+  file->forget_pages();
+  file_.set(nullptr);
 }
 
 std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {

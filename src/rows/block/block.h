@@ -52,8 +52,8 @@ class Block : public std::enable_shared_from_this<Block> {
   static std::uint64_t reads_by_this_thread();
   // Reads the whole file and checks it.
   Result<> verify() const;
-  // Work in the background has read whole columns. They leave the page cache, unless calls have read strips of the
-  // block since the last time.
+  // Work in the background has read whole columns. They leave the page cache and the file is closed, unless calls have
+  // read strips of the block since the last time.
   void pass_by() const;
   // Most of its columns are about to be read.
   void read_ahead() const;
