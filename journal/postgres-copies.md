@@ -48,9 +48,13 @@ The log has no word of it, and in the catalog it looks like `VACUUM FULL`. At fi
 | A second publication, not by way of the root | Its log has the truncation, but a role that was given a publication cannot make one |
 | Count | Chosen. The note has the number of rows by copy and log. After the next copy the old slot is read up to its snapshot, and the copy must have as many |
 
-The count only refuses. It costs a second reading of the backlog, and a stop comes only after a whole copy. Rows that an attached partition has brought are
-left out by their age, so that they make up for no loss. If one was changed or rewritten before the copy, it still can, row for row. A row that the attaching transaction
-inserts through the parent counts as brought, which can stop the follower needlessly beside a rewrite.
+The count only refuses. It costs a second reading of the backlog, and a stop comes only after a whole copy. Rows that an attached partition has brought must make up for no loss.
+
+| To count those | Why, or why not |
+|---|---|
+| By their age, as 8646e1e2 does | One that was updated, deleted or rewritten before the copy hid the loss of another, row for row |
+| By their age, and every later update and delete | Safe, but an attached partition beside `VACUUM FULL` would stop any busy table |
+| The rows of the new partitions, less the log's inserts and deletes within their bounds | Chosen, and exact. The server judges the keys by the partitions' own constraints, 200 at a time, and only if a partition was attached and another rewritten |
 
 ## Wrong guesses
 

@@ -36,6 +36,9 @@ PRUNED = {
         "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
     ),
     "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
+    "gained_and_updated": (PARTITIONED, f"truncate $_old; {ATTACH}; update $ set step = 2 where id = 100"),
+    "gained_and_deleted": (PARTITIONED, f"truncate $_old; {ATTACH}; delete from $ where id = 100"),
+    "gained_and_rewritten": (PARTITIONED, f"truncate $_old; {ATTACH}; alter table $ alter other type bigint"),
 }
 UNSEEN = {
     "unlogged_reload": (
@@ -196,6 +199,11 @@ def test_a_truncated_partition_is_noticed_between_two_looks(cluster: Cluster, se
 
 NEEDLESS = {
     "packed_and_gained": (PARTITIONED, f"vacuum full $; {ATTACH}; insert into $ values (101, 1, 1)"),
+    "packed_gained_and_changed": (
+        PARTITIONED,
+        f"""vacuum full $; {ATTACH}; insert into $ select n, 1, 1 from generate_series(101, 600) n;
+        update $ set step = 2; delete from $ where id in (1, 100, 101); alter table $ alter other type bigint""",
+    ),
     "attached_and_filled": (
         PARTITIONED,
         "create table $_3 (like $); alter table $ attach partition $_3 default; insert into $ values (100, 1, 1)",

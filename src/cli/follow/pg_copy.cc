@@ -83,7 +83,7 @@ class Copy {
       const std::string& reason = copied.error().reason;
       return reason == kSourceGap || reason == kNeedsCopy ? needs_copy("it was altered while it was copied") : copied;
     }
-    if (pruning) TH_TRY(pruning->count_attached_rows());
+    if (pruning) TH_TRY(pruning->count_new_parts(stage_.options().place, columns.key.value_or(PgLook::Key())));
     std::ignore = TH_TRY(connection_.run("COMMIT"));
     return pruning ? pruning->compare(mirror_.count) : Result<>();
   }

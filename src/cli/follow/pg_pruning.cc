@@ -10,35 +10,40 @@ std::unexpected<Error> PgPruningCheck::in_doubt(std::string_view cause) const {
                     look_.name, cause);
 }
 
+template <class T>
+Result<T> PgPruningCheck::or_doubt(Result<T> outcome) const {
+  if (outcome || outcome.error().retryable()) return outcome;
+  return in_doubt(outcome.error().detail);
+}
+
 Result<> PgPruningCheck::check_log_is_kept() const {
   const std::optional<Lsn> start = TH_TRY(session_.slots.start_of(earlier_.slot));
   if (!start || *start > position_) return in_doubt("its slot is lost, or had to make room for the copy's");
   return {};
 }
 
-// They must not make up for rows that have gone. Those that are younger than their partition's link are in the log.
-Result<> PgPruningCheck::count_attached_rows() {
-  std::vector<std::string> conditions;
-  for (const PgLook::Part& part : attached_parts(earlier_.catalog, look_))
-    conditions.push_back(fmt::format("tableoid = {} AND age(xmin) >= age('{}'::xid)", part.id, part.link));
-  if (conditions.empty()) return {};
-  const auto rows =
-      session_.connection.run("SELECT count(*) FROM {} WHERE {}", look_.name, fmt::join(conditions, " OR "));
-  if (!rows) return rows.error().retryable() ? std::unexpected(rows.error()) : in_doubt(rows.error().detail);
-  attached_rows_ = std::stoll(rows->at(0).at(0));
+// The rows that they have brought must not make up for rows that have gone.
+Result<> PgPruningCheck::count_new_parts(const std::string& url, const PgLook::Key& key) {
+  const std::vector<PgLook::Part> parts = new_parts(earlier_.catalog, look_);
+  if (std::ranges::none_of(parts, &PgLook::Part::was_attached)) return {};
+  new_parts_.emplace(TH_TRY(or_doubt(PgNewParts::count(session_.connection, url, look_, key, parts))));
   return {};
 }
 
-Result<> PgPruningCheck::compare(PgRowCount copied) const {
+Result<> PgPruningCheck::compare(PgRowCount copied) {
   const PgLook now = TH_TRY(TH_TRY(PgCatalog::open(session_.connection, session_.table, earlier_.publication)).look());
   if (checksum(now.publication) != earlier_.catalog.publication_hash) return in_doubt("its publication has changed");
   PgRowCount logged = earlier_.count;
   PgRowCounter counter(look_.table, logged);
   TH_TRY(read_log_again(
       session_.connection, earlier_, position_,
-      [&](const pg::Message& message) -> Result<bool> { return counter.take(message) >= copied.through; },
+      [&](const pg::Message& message) -> Result<bool> {
+        if (new_parts_) TH_TRY(or_doubt(new_parts_->take(message)));
+        return counter.take(message) >= copied.through;
+      },
       [this](std::string_view cause) { return in_doubt(cause); }));
-  const std::int64_t gone = logged.rows - (copied.rows - attached_rows_);
+  const std::int64_t brought = new_parts_ ? TH_TRY(or_doubt(new_parts_->unlogged_rows())) : 0;
+  const std::int64_t gone = logged.rows - (copied.rows - std::max<std::int64_t>(brought, 0));
   if (gone <= 0) return {};
   return broken_off("a partition of {} has been truncated, or emptied while it was detached: {} rows have gone",
                     look_.name, gone);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/follow/pg_copy.h"
+#include "cli/follow/pg_new_parts.h"
 
 namespace th::follow {
 
@@ -14,18 +15,21 @@ class PgPruningCheck {
 
   Result<> check_log_is_kept() const;
   // Within the copy's transaction.
-  Result<> count_attached_rows();
+  Result<> count_new_parts(const std::string& url, const PgLook::Key& key);
   // After that. The connection is of no more use then.
-  Result<> compare(PgRowCount copied) const;
+  Result<> compare(PgRowCount copied);
 
  private:
   std::unexpected<Error> in_doubt(std::string_view cause) const;
+  // Unless a retry may help, an error becomes a doubt.
+  template <class T>
+  Result<T> or_doubt(Result<T> outcome) const;
 
   const PgSession& session_;
   const PgMirror& earlier_;
   Lsn position_;
   const PgLook& look_;
-  std::int64_t attached_rows_ = 0;
+  std::optional<PgNewParts> new_parts_;  // If one of them was attached.
 };
 
 }  // namespace th::follow

@@ -1,7 +1,5 @@
 #include "cli/follow/pg_verdicts.h"
 
-#include <ranges>
-
 #include "base/contains.h"
 #include "base/hash.h"
 
@@ -96,11 +94,9 @@ bool may_be_pruned(const PgCatalogHash& before, const PgLook& now) {
   return now.is_partitioned && hash_files(known) != before.files_hash;
 }
 
-std::vector<PgLook::Part> attached_parts(const PgCatalogHash& before, const PgLook& now) {
-  std::vector<PgLook::Part> attached;
-  for (const PgLook::Part& part : known_first(now, before) | std::views::drop(before.parts))
-    if (part.was_attached) attached.push_back(part);
-  return attached;
+std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now) {
+  const std::vector<PgLook::Part> parts = known_first(now, before);
+  return {parts.begin() + std::min<std::ptrdiff_t>(before.parts, std::ssize(parts)), parts.end()};
 }
 
 // The transaction that makes a table can truncate it within its first file. The link may be from a savepoint of that,

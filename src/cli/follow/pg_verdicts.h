@@ -51,8 +51,8 @@ Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema
 // The log has no truncation of a partition, and in the catalog that looks like VACUUM FULL. So if a partition that
 // `before` knew has another file, or has been attached again, only a count can show that a copy erases no history.
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now);
-// Those that have come since `before`, and may have brought rows that the log lacks.
-std::vector<PgLook::Part> attached_parts(const PgCatalogHash& before, const PgLook& now);
+// Those that have come since `before`.
+std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now);
 
 // The log has a change that this transaction made in this partition. The look sees the transaction.
 Result<> judge_partition(const PgLook& now, std::uint32_t partition, std::uint32_t transaction);
