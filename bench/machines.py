@@ -1,14 +1,14 @@
 """Runs the benchmark on separate machines. Give every machine the same command, and each does its own part of the step.
 
 Steps:
-  start    hosts and gateways start their node; all begin to sample their CPU
+  start    hosts and gateways start their node; all begin to sample their CPU, disks and metrics
   form     forms the cluster, and gives every machine its token
   load     the machines of --load-from each load a part of the ledger, and the first driver deploys the risk service
   settle   each host waits until it has sorted the loaded blocks, which is the last part of a load
   run      each driver offers calls, and the first one also writes
   goodput  the first driver searches for the goodput
   stop     ends what `start` began
-  report   prints each run with the CPU by role, from the machines' --out folders gathered below one --out
+  report   prints where the time of each load and run went, from the machines' --out folders gathered below one --out
 
 Further options go to `tallyhost node` in `start`, and to tallybench in the other steps. The nodes use no TLS, so
 keep to a network that you trust. A machine reaches the others only through the nodes' own ports.
@@ -21,23 +21,22 @@ import os
 import shutil
 import signal
 import socket
-import statistics
 import subprocess
 import sys
 import time
 import urllib.request
-from collections import defaultdict
 from collections.abc import Callable, Sequence
-from operator import itemgetter
 from pathlib import Path
 from typing import Any, TypeVar
+
+from machine_report import report
+from machine_samples import process_usage, sample
 
 Value = TypeVar("Value")
 
 PATIENCE_S = 300
 SEEDS = 3
 IDLE_CORES, IDLE_S = 0.2, 2
-NAP_S = 0.05  # A machine that stands still for twice as long is sure to be seen.
 ROLES = ("hosts", "gateways", "drivers")
 # The writing driver keeps a copy of its state file in the cluster, from which the others learn what the ledger holds.
 STATE_TABLE = "/v1/tables/tallybench"
@@ -65,8 +64,9 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--partitions", type=int, default=1200)
     parser.add_argument("--zones", type=int, default=3, help="nodes take them in turn")
     parser.add_argument("--load-from", choices=ROLES, default="drivers", help="a node's machine loads through itself")
+    parser.add_argument("--spare", nargs="+", default=[], metavar="NAME", help="machines that load no part")
     parser.add_argument("--load-through", choices=["gateways", "hosts"], default="gateways")
-    parser.add_argument("--name", default="run", help="of this run's result file")
+    parser.add_argument("--name", help="of this step's result file (default: run); for `report`, a pattern of those")
     parser.add_argument("--sampler", action="store_true", help=argparse.SUPPRESS)
     return parser.parse_known_args()
 
@@ -78,15 +78,6 @@ def keep_trying(action: Callable[[], Value]) -> Value:
             return action()
         time.sleep(1)
     return action()
-
-
-def process_usage(pid: int) -> tuple[int, int]:
-    """Its CPU time in ticks, and its resident bytes."""
-    try:
-        fields = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
-    except OSError:
-        return 0, 0
-    return int(fields[11]) + int(fields[12]), int(fields[21]) * os.sysconf("SC_PAGESIZE")
 
 
 class Machine:
@@ -105,12 +96,18 @@ class Machine:
     def urls(self, role: str = "gateways") -> list[str]:
         return [f"http://{name}:{self.args.port}" for name in getattr(self.args, role) or self.args.hosts]
 
-    def request(self, method: str, path: str, body: Any = None) -> Any:
+    def fetch(self, method: str, url: str, body: Any = None, timeout_s: float = 60) -> str:
         headers = {"Authorization": f"Bearer {self.token.read_text().strip()}", "Content-Type": "application/json"}
         data = None if body is None else json.dumps(body).encode()
-        request = urllib.request.Request(self.urls()[0] + path, data, headers, method=method)
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
-            return json.load(response)
+        request = urllib.request.Request(url, data, headers, method=method)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=timeout_s) as response:
+            return str(response.read().decode())
+
+    def request(self, method: str, path: str, body: Any = None) -> Any:
+        return json.loads(self.fetch(method, self.urls()[0] + path, body))
+
+    def result_file(self, step: str) -> Path:
+        return Path(self.args.out, f"{self.args.name or 'run'}.{step}.json")
 
     def pid(self, name: str) -> int:
         """Of a process that `spawn` began and that still runs, or else 0."""
@@ -166,7 +163,7 @@ class Machine:
     def tallybench(self, command: str, role: str, *options: object) -> None:
         urls = self.urls(role) if self.role == "drivers" else [f"http://{self.args.me}:{self.args.port}"]
         words = [self.args.bundle / "bin/tallybench", command, "--url", ",".join(urls), *options]
-        words += ["--state", self.state, "--json", self.args.out / f"{self.args.name}.{command}.json", *self.options]
+        words += ["--state", self.state, "--json", self.result_file(command), *self.options]
         environment = os.environ | {"TALLYHOST_TOKEN": self.token.read_text().strip()}
         try:
             subprocess.run(list(map(str, words)), env=environment, check=True)
@@ -177,7 +174,7 @@ class Machine:
 
     def load(self) -> None:
         """If the first driver has no part, it waits for those who do."""
-        loaders: list[str] = getattr(self.args, self.args.load_from)
+        loaders = [name for name in getattr(self.args, self.args.load_from) if name not in self.args.spare]
         if self.args.me not in loaders and not self.is_first_driver:
             return
         if self.is_first_driver:
@@ -189,15 +186,20 @@ class Machine:
             print(keep_trying(lambda: self.tallyhost("deploy", service, "--token-file", self.token)).decode())
 
     def settle(self) -> None:
-        began, before = time.monotonic(), 0
-        while (ticks := process_usage(self.pid("node"))[0]) - before > IDLE_CORES * IDLE_S * os.sysconf("SC_CLK_TCK"):
-            before = ticks
+        if self.role != "hosts":
+            return
+        began, before_s = time.monotonic(), 0.0
+        while (cpu_s := sum(process_usage(self.pid("node"))[:2])) - before_s > IDLE_CORES * IDLE_S:
+            before_s = cpu_s
             time.sleep(IDLE_S)
-        print(f"idle after {time.monotonic() - began:.0f} s")
+        self.result_file("settle").write_text(json.dumps({"name": self.args.me, "seconds": time.monotonic() - began}))
 
     def run(self) -> None:
         if self.is_first_driver:
             self.tallybench("run", "gateways")
+            partitions = keep_trying(lambda: self.request("GET", "/v1/cluster"))["partitions"]
+            result = self.result_file("run")
+            result.write_text(json.dumps(json.loads(result.read_text()) | {"partitions": partitions}))
             return
         state = json.loads(keep_trying(lambda: self.request("GET", f"{STATE_TABLE}/rows?key=0"))["rows"][0]["state"])
         if state["rows"] != state["rows_sent"]:
@@ -217,80 +219,16 @@ class Machine:
                 time.sleep(0.1)
 
     def sample(self) -> None:
-        """Writes a line a second: the cores that the machine and the node used, and how the machine was held up."""
-        ticks_s, before, stood_s = os.sysconf("SC_CLK_TCK"), None, 0.0
-        with (self.args.out / "cpu.jsonl").open("a", buffering=1) as file:
-            while True:
-                user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
-                node_ticks, resident_bytes = process_usage(self.pid("node"))
-                now = (time.time(), user + nice + system + irq + softirq, node_ticks, steal)
-                if before:
-                    line = {"unix_s": round(now[0], 1), "role": self.role, "name": self.args.me}
-                    for i, key in enumerate(("machine", "node", "stolen"), start=1):
-                        line[key] = round(max(0, now[i] - before[i]) / ticks_s / (now[0] - before[0]), 3)
-                    print(
-                        json.dumps(line | {"mib": resident_bytes >> 20, "stood_ms": round(1000 * stood_s)}), file=file
-                    )
-                before = now
-                stood_s = max(oversleep() for _ in range(round(1 / NAP_S)))
-
-
-def oversleep() -> float:
-    """Next to nothing, unless the whole machine stands still."""
-    start = time.monotonic()
-    time.sleep(NAP_S)
-    return time.monotonic() - start - NAP_S
-
-
-def report_bad_seconds(run: Any, samples: Sequence[Any]) -> None:
-    """For each second in which admitted calls missed, the machines that were held up most while those calls ran."""
-    for second, calls in enumerate(run["timeline"]):
-        start = run["started_unix_s"] + second
-        missed = calls["missed"] - calls["misses"].get("unavailable/overloaded", 0)
-        if missed and (near := [sample for sample in samples if start < sample["unix_s"] < start + 3]):
-            stood, robbed = (max(near, key=itemgetter(key)) for key in ("stood_ms", "stolen"))
-            print(
-                f"  second {second}: {missed} admitted calls missed; {stood['name']} stood for {stood['stood_ms']} ms, "
-                f"and {robbed['stolen']:.2f} cores were stolen from {robbed['name']}"
-            )
-
-
-def report(folder: Path) -> None:
-    """The machines' clocks must agree to about a second."""
-    machines = [list(map(json.loads, file.read_text().splitlines())) for file in folder.rglob("cpu.jsonl")]
-    runs = defaultdict(list)
-    for file in [*folder.rglob("*.run.json"), *folder.rglob("*.goodput.json")]:
-        runs[file.name].append(json.loads(file.read_text()))
-    for name, drivers in sorted(runs.items()):
-        offered, on_time = (sum(run["overall"][key] for run in drivers) for key in ("offered", "on_time"))
-        latencies = [run["overall"]["latency"] for run in drivers]
-        worst = ", ".join(
-            f"{key} {max(each[key] for each in latencies):.1f}" for key in ("p50_ms", "p99_ms", "p999_ms")
-        )
-        start, seconds = drivers[0]["started_unix_s"], drivers[0]["seconds"]
-        wrong, share = sum(run["check"]["wrong"] for run in drivers), on_time / max(1, offered)
-        verdict = f"{wrong} wrong" if all(run["check"]["classes"] for run in drivers) else "not checked here"
-        print(f"{name}: {offered / seconds:.0f} calls/s, {share:.3%} on time, {verdict}")
-        print(f"  the worst of {len(drivers)} drivers: {worst}")
-        roles = defaultdict(list)
-        for samples in machines:
-            if during := [sample for sample in samples if start + 1 <= sample["unix_s"] <= start + seconds]:
-                means = [statistics.mean(sample[key] for sample in during) for key in ("node", "machine", "mib")]
-                roles[during[0]["role"]].append(means)
-        for role, members in roles.items():
-            node, machine, mib = zip(*members, strict=True)
-            print(
-                f"  {len(members)} {role}: the median node {statistics.median(node):.2f} cores, the busiest "
-                f"{max(node):.2f}, the busiest machine {max(machine):.2f}; "
-                f"{1000 * sum(node) * seconds / max(1, on_time):.2f} ms of CPU a call; at most {max(mib):.0f} MiB"
-            )
-        report_bad_seconds(drivers[0], [sample for samples in machines for sample in samples])
+        node = self.nodes.index(self.args.me) + 1 if self.args.me in self.nodes else None
+        who = {"name": self.args.me, "role": self.role, "node": node}
+        url = f"http://{self.args.me}:{self.args.port}/metrics"
+        sample(self.args.out / "cpu.jsonl", who, lambda: self.pid("node"), lambda: self.fetch("GET", url, timeout_s=1))
 
 
 def main() -> None:
     args, options = parse_arguments()
     if args.step == "report":
-        report(args.out)
+        report(args.out, args.name or "*")
         return
     machine = Machine(args, options)
     if args.sampler:

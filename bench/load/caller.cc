@@ -118,6 +118,7 @@ void Caller::handle(const FlightPtr& flight, Response response) {
   }
   if (response.status == 200) {
     replayed_ = response.replayed;
+    record.trace = parse_trace(response.server_timing);
     end(*flight, true, std::move(response.body));
     return;
   }
@@ -131,6 +132,7 @@ void Caller::handle(const FlightPtr& flight, Response response) {
   } else if (in_time && (broken || (policy_.retry_refusals && response.retryable()))) {
     attempt(flight);
   } else if (flight->outstanding == 0) {
+    record.detail = response.detail();
     end(*flight, false, response.problem());
   }
 }

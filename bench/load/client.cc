@@ -201,7 +201,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     node_->wake_waiting();
     finish({.status = response_.result_int(),
             .body = std::move(response_.body()),
-            .replayed = response_["Idempotent-Replayed"] == "true"});
+            .replayed = response_["Idempotent-Replayed"] == "true",
+            .server_timing = std::string(response_["Server-Timing"])});
   }
 
   void note_closed() {
@@ -247,6 +248,11 @@ bool Response::retryable() const {
   const Json& problem = parsed(body);
   if (problem.contains("retryable")) return problem["retryable"] == true;
   return status == 429 || status > 501;
+}
+
+std::string Response::detail() const {
+  const Json& problem = parsed(body);
+  return problem.contains("detail") && problem["detail"].is_string() ? problem["detail"].get<std::string>() : "";
 }
 
 std::string Response::problem() const {

@@ -27,10 +27,12 @@ struct Response {
   unsigned status = 0;  // 0: none came, and `body` says why
   std::string body;
   bool replayed = false;
+  std::string server_timing;
 
   bool retryable() const;
   // "code/reason" of a refusal.
   std::string problem() const;
+  std::string detail() const;
 };
 
 // An event loop with a pool of keep-alive HTTP/1.1 connections to each node, one request in flight on each.

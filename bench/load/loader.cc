@@ -153,9 +153,13 @@ Json load_rows(const Target& target, const Ledger& ledger, int64_t first, int64_
       fmt::print(stderr, "{} rows so far, {} rows/s, {} retries\n", rows.load(), rate(), retries.load());
     }
   });
+  const double sent_s = seconds(now_us() - start_us);
   if (lockstep) lockstep->finish();
   if (options.part == options.parts) rows = end - first;
   return {{"rows", rows.load()},
+          {"all_rows", end - first},
+          {"started_unix_s", seconds(unix_us() - (now_us() - start_us))},
+          {"sent_s", sent_s},
           {"duplicates", duplicates.load()},
           {"retries", retries.load()},
           {"seconds", seconds(now_us() - start_us)},

@@ -13,6 +13,7 @@ struct LoadOptions {
   // This process sends the bodies whose number leaves `part` when divided by `parts`.
   size_t part = 0;
   size_t parts = 1;
+  int64_t from_row = 0;      // the rows before it were loaded earlier
   int64_t apart_rows = 0;    // between the first and the last of three loaders whom this one imitates
   bool in_step = false;      // with the other parts, which run meanwhile; see Lockstep
   bool keep_stored = false;  // some of the rows may have been stored and replaced since

@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "commands.h"
+#include "phases.h"
 #include "report.h"
 #include "saved_answers.h"
 #include "sizes.h"
@@ -27,6 +28,7 @@ struct Arguments {
   std::string rate = "2000";
   double seconds = 10;
   bool timeline = false;
+  bool phases = false;
   std::string mix = "recent";
   bool fresh = false;
   std::string only_class = "mix";
@@ -194,8 +196,10 @@ Json load(Arguments& args) {
     throw std::runtime_error("--part I/N needs 0 <= I < N");
   }
   if (setup.state.ledger.accounts <= setup.state.ledger.first_rank) throw std::runtime_error("too few --accounts");
+  if (args.load.from_row > setup.state.rows) throw std::runtime_error("--from-row lies beyond the ledger");
   create_table(setup.target, setup.state.ledger, args.load);
-  const Json result = load_rows(setup.target, Ledger(setup.state.ledger), 0, setup.state.rows, args.load);
+  const Json result =
+      load_rows(setup.target, Ledger(setup.state.ledger), args.load.from_row, setup.state.rows, args.load);
   setup.state.rows_sent = setup.state.rows;
   // Where the rows were already there, so are those that earlier runs wrote after them.
   if (result["duplicates"] != 0 && std::filesystem::exists(setup.state_file)) {
@@ -217,6 +221,7 @@ Json run(Arguments& args) {
   open_loaded_cluster(args);
   const Json report = measure(args.setup, args.run);
   if (args.timeline) print_timeline(report);
+  if (args.phases) print_phases(report);
   print_run(report);
   return report;
 }
@@ -231,6 +236,8 @@ void add_load(CLI::App& app, Arguments& args, Json& result) {
   const auto set_part = [&args](std::pair<size_t, size_t> part) { std::tie(args.load.part, args.load.parts) = part; };
   command.add_option_function<std::pair<size_t, size_t>>("--part", set_part, "I/N: load share I of N, from 0")
       ->delimiter('/');
+  command.add_option("--from-row", args.load.from_row, "Go on with a load that has stored all rows before this one")
+      ->check(CLI::NonNegativeNumber);
   command.add_flag("--in-step", args.load.in_step, "Keep pace with the other parts; --part N/N only waits for them");
   command.add_option("--apart-rows", args.load.apart_rows, "Send the bodies as would three loaders this far apart")
       ->check(CLI::NonNegativeNumber);
@@ -255,6 +262,7 @@ void add_run(CLI::App& app, Arguments& args, Json& result) {
   command.add_option("--greedy-token", args.run.greedy_token,
                      "Of a principal who asks class N meanwhile, without pause");
   command.add_flag("--end-on-signal", args.run.ends_on_signal, "At SIGUSR1, end with the present second and report");
+  command.add_flag("--phases", args.phases, "Print where the time of typical and of the slowest calls went");
   command.add_flag("--timeline", args.timeline, "Print a line for each second");
   command.callback([&] { result = run(args); });
 }

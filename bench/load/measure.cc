@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "commands.h"
+#include "phases.h"
 #include "report.h"
 #include "saved_answers.h"
 #include "usage.h"
@@ -215,6 +216,7 @@ Json measure(Setup& setup, const RunOptions& options) {
   setup.record_writes(progress);
 
   report.update(summarise_calls(records, run_us, options.policy.deadline_ms));
+  add_phases(report, records);
   add_writes(report, writes, reserved.body_rows, run_us);
   add_cpu_a_call(report);
   if (!options.answers_file.empty())

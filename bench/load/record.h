@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "oracle.h"
+#include "trace.h"
 
 namespace tallybench {
 
@@ -18,7 +19,9 @@ struct Record {
   bool timed = true;
   bool answered = false;
   bool replay_differed = false;
-  std::string text;  // the answer, or "code/reason"
+  std::string text;    // the answer, or "code/reason"
+  std::string detail;  // of a refusal
+  Trace trace;
 };
 
 using Records = std::deque<Record>;

@@ -17,7 +17,7 @@ class Tally {
     if (record.answered) answers_us_.push_back(record.latency_us);
     if (record.refusals > 0) refusals_us_.push_back(record.refused_after_us);
     if (!record.answered) {
-      ++misses_[record.text];
+      if (++misses_[record.text] == 1) details_[record.text] = record.detail;
     } else if (record.latency_us > deadline_ms * kMillisecondUs) {
       ++misses_["late"];
     } else {
@@ -35,6 +35,7 @@ class Tally {
             {"attempts", attempts_},
             {"refused_attempts", refused_attempts_},
             {"misses", misses_},
+            {"first_details", details_},
             {"latency", percentiles(answers_us_)},
             {"refusal_latency", percentiles(refusals_us_)},
             {"driver_lag", percentiles(lags_us_)}};
@@ -47,6 +48,7 @@ class Tally {
  private:
   int64_t on_time_ = 0, attempts_ = 0, refused_attempts_ = 0;
   std::map<std::string, int64_t> misses_;
+  std::map<std::string, std::string> details_;
   std::vector<int64_t> answers_us_, refusals_us_, lags_us_;
 };
 

@@ -51,6 +51,18 @@ std::string server_timing(const CallTiming& timing, Duration took, Counts counts
   for (const CallStage& stage : kCallStages) {
     if (timing.*stage.time_us != 0) add(stage.name, timing.*stage.time_us);
   }
+  if (const FanOutTiming& hosts = *timing.fan_out; hosts.all_us != 0) {
+    add("wave", hosts.wave_us);
+    add("hosts-50", hosts.half_us);
+    add("hosts-90", hosts.most_us);
+    add("hosts-100", hosts.all_us);
+    add("mean-work", hosts.mean_work_us);
+    add("last-fence", hosts.last_waits.fence_us);
+    add("last-queue", hosts.last_waits.queue_us);
+    add("last-disk", hosts.last_waits.disk_us);
+    add("last-work", hosts.last_work_us);
+    add("last-hold", hosts.last_waits.hold_us);
+  }
   if (timing.last_host) {
     add("slowest", timing.slowest_partition_us);
     fmt::format_to(out, FMT_COMPILE(R"(;desc="partition {}", last;desc="node {}")"), timing.slowest_partition.value,

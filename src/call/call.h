@@ -5,6 +5,7 @@
 
 #include "base/level.h"
 #include "results/result_store.h"
+#include "shard/run/protocol.h"
 
 namespace th {
 
@@ -18,6 +19,20 @@ struct CallRequest {
   // the stored result, at a cost that was not measured. Ask for it to audit a call or to find a slow partition.
   // journal/publication.md is about the storing of results.
   bool wants_receipt = false;
+};
+
+// How the first asking of a call's hosts went. It is the start of CallTiming::scan_us.
+struct FanOutTiming {
+  std::uint32_t wave_us = 0;  // Until its wave left.
+  // From then until half of the hosts had answered, nine in ten, and all.
+  std::uint32_t half_us = 0;
+  std::uint32_t most_us = 0;
+  std::uint32_t all_us = 0;
+  std::uint32_t mean_work_us = 0;
+  std::uint32_t last_work_us = 0;
+  HostWaits last_waits;
+
+  bool operator==(const FanOutTiming&) const = default;
 };
 
 // Where a call's time went on its coordinator.
@@ -36,6 +51,7 @@ struct CallTiming {
   std::uint64_t network_bytes = 0;
   Since<3, std::uint32_t> cpu_us;    // Of its handler and reducers, and of the busiest host in each plan.
   Since<3, std::uint32_t> queue_us;  // The longest Report::queue_us.
+  Since<3, FanOutTiming> fan_out;
 };
 
 struct CallOutcome {

@@ -263,6 +263,10 @@ void Execution::scatter(Scatter::Grouping grouping) {
 }
 
 void Execution::gather() {
+  if (!outcome_.timing.last_host) {
+    outcome_.timing.last_host = scatter_->last_host();
+    outcome_.timing.fan_out.set(env_.level, scatter_->timing());
+  }
   outcome_.timing.scan_us += lap();
   gather_ =
       std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, plan_.forecast, setup_.deadline,
@@ -279,6 +283,8 @@ void Execution::on_plan_failed(Error error) {
   if (error.reason == "table_missing") return start_over_if_swapped(std::move(error));
   if (gather_ && gather_->next_forecast()) {
     TH_PROBE("sketches_proved_no_top");
+    outcome_.timing.merge_us += lap();
+    outcome_.timing.network_bytes += scatter_->network_bytes();
     set_forecast(plan_, *gather_->next_forecast());
     return scatter(grouping_);
   }
@@ -398,7 +404,6 @@ void Execution::account_for_plan(Duration reducing) {
   timing.reduce_us += reduce_us;
   timing.merge_us += merge_us;
   std::uint32_t worked_us = 0;
-  timing.last_host = scatter_->last_host();
   timing.asked_all |= plan_.targets.partitions.size() == scope_.catalog->partitions;
   timing.network_bytes += scatter_->network_bytes() + gather_->network_bytes();
   for (const Scatter::Part& part : scatter_->parts()) {

@@ -38,7 +38,9 @@ Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope,
       done_(std::move(done)),
       gate_(plan.targets.partitions, scope.catalog->partitions),
       sources_(replies == Replies::brief ? kCountlessSources : 0),
-      retry_timer_(env.loop) {
+      retry_timer_(env.loop),
+      began_(env.loop.now()),
+      departed_(std::make_shared<Instant>(began_)) {
   if (plan.targets.partitions.empty()) {
     retry_timer_.start({}, [this] { done_({}); });
     return;
@@ -165,6 +167,9 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     other_bytes_ += order.size_bytes();
     part.ask = waves_.order(node, std::move(order), *this, tag);
   }
+  if (first_orders_ > 0) return;
+  first_orders_ = parts_.size();
+  waves_.tell_departure(departed_);
 }
 
 // What a relay could not get is asked for directly, since only its link to the host may be at fault.
@@ -254,6 +259,7 @@ Result<> Scatter::take(Part& part, Report report) {
     TH_PROBE("gate_dropped_reply");
     return {};
   }
+  time(report);
   part.report = std::make_shared<const Report>(std::move(report));
   // Combiner holds the call to the cap exactly. This stops far larger replies from piling up before that.
   if (received_bytes_ > 2 * scope_.budget.call_bytes + 1_MiB) {
@@ -261,6 +267,24 @@ Result<> Scatter::take(Part& part, Report report) {
                 scope_.budget.call_bytes);
   }
   return received_bytes_ > ReplyPiece::kMostBytes ? lease_.adopt(received_bytes_) : Result<>();
+}
+
+void Scatter::time(const Report& taken) {
+  worked_us_ += taken.worked_us;
+  ++taken_;
+  const bool is_last = gate_.complete();
+  const auto mark = [&](std::uint32_t& time_us, std::size_t tenths) {
+    if (time_us == 0 && (is_last || 10 * taken_ >= tenths * first_orders_))
+      time_us = count_us(env_.loop.now() - *departed_);
+  };
+  mark(timing_.half_us, 5);
+  mark(timing_.most_us, 9);
+  if (!is_last) return;
+  timing_.wave_us = count_us(*departed_ - began_);
+  timing_.all_us = count_us(env_.loop.now() - *departed_);
+  timing_.mean_work_us = static_cast<std::uint32_t>(worked_us_ / taken_);
+  timing_.last_work_us = taken.worked_us;
+  timing_.last_waits = *taken.waits;
 }
 
 void Scatter::evict(std::uint32_t number) {

@@ -7,6 +7,7 @@
 
 #include "base/memory_account.h"
 #include "call/bound_plan.h"
+#include "call/call.h"
 #include "call/gate.h"
 #include "call/waves.h"
 
@@ -71,6 +72,7 @@ class Scatter final : Waves::Asker {
 
   // Why the gate is not full, for the caller whose deadline has come.
   Error explain_wait() const;
+  const FanOutTiming& timing() const { return timing_; }
   NodeId last_host() const { return last_host_; }
   std::uint64_t network_bytes() const { return other_bytes_ + received_bytes_; }
 
@@ -85,6 +87,7 @@ class Scatter final : Waves::Asker {
   void ask_for_rest(const Part& part);
   void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer);
   Result<> take(Part& part, Report report);
+  void time(const Report& taken);
 
   void on_report(std::uint32_t tag, Report report) override;
   void on_lost(std::uint32_t tag) override;
@@ -107,6 +110,12 @@ class Scatter final : Waves::Asker {
   Timer retry_timer_;
   unsigned retries_ = 0;
   NodeId last_host_;
+  const Instant began_;
+  const std::shared_ptr<Instant> departed_;  // Of the wave with its first orders.
+  std::size_t first_orders_ = 0;
+  std::size_t taken_ = 0;
+  std::uint64_t worked_us_ = 0;
+  FanOutTiming timing_;
   std::uint64_t other_bytes_ = 0;  // Sent, or passed between relays and their hosts.
   std::uint64_t received_bytes_ = 0;
   MemoryAccount::Lease lease_;  // For those.

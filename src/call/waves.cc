@@ -181,6 +181,10 @@ void Waves::send_wave() {
   if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
+  for (const auto& departure : departures_) {
+    if (const auto when = departure.lock()) *when = now;
+  }
+  departures_.clear();
   const auto gap = std::chrono::duration_cast<Duration>(env_.limits.wave_gap * std::sqrt(reached));
   const Duration longest_gap = std::clamp(env_.limits.doubt_host_after, gap, kMostGaps * gap);
   // A reply may be held twice on its way, so a longer hold than this would feed on itself.

@@ -54,6 +54,8 @@ class Waves {
   // An order with legs stays `witnessed` only if its wave gets a poll, and its report then waits for the witnesses.
   AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
+  // Has `when` set as the next wave leaves, unless it is gone by then.
+  void tell_departure(std::weak_ptr<Instant> when) { departures_.push_back(std::move(when)); }
   void cancel(AskId id);
   // Cancels an order, and spares its host the rest of the work unless the deadline will.
   void withdraw(AskId id, Instant deadline);
@@ -133,6 +135,7 @@ class Waves {
   absl::flat_hash_map<AskId, NodeId> keepers_;  // Of the tallies of reports that wait for the witnesses.
   std::unordered_map<NodeId, Host> hosts_;
   std::vector<NodeId> outgoing_;
+  std::vector<std::weak_ptr<Instant>> departures_;
   bool busy_ = false;
   bool wave_scheduled_ = false;
   InFlight in_flight_;

@@ -34,6 +34,14 @@ def test_hosts_load_their_parts_and_a_driver_gets_right_answers(tmp_path):
             on_all("run", "--class", "B", "--check-threads", 2, *calls)
         finally:
             on_all("stop")
-    check = json.loads((tmp_path / "out" / DRIVER / "run.run.json").read_text())["check"]
-    assert check["wrong"] == 0
-    assert check["classes"]["B"]["exact"] > 0
+    run = json.loads((tmp_path / "out" / DRIVER / "run.run.json").read_text())
+    assert run["check"]["wrong"] == 0
+    assert run["check"]["classes"]["B"]["exact"] > 0
+    calls = run["phases"]["B"]["all"]
+    assert 0 < calls["hosts_50"] <= calls["hosts_90"] <= calls["hosts_100"] < calls["latency"]
+    assert calls["fence"] > 0
+    assert {last["node"] for last in calls["last"]} <= {2, 3, 4}
+    report = [sys.executable, ROOT / "bench/machines.py", "report", "--out", tmp_path / "out"]
+    text = subprocess.run(report, capture_output=True, text=True, check=True).stdout
+    assert "run.load.json: 30,000 rows" in text
+    assert " of slowest calls (fence " in text

@@ -39,6 +39,7 @@ void ReplyBox::add(Report report, Instant deadline) {
     report = std::move(alone.reports[0]);
     report.partial = std::unexpected(std::move(taken).error());
   }
+  ready_since_.push_back(env_.loop.now());
   paid_one(size_of(ready_.reports.emplace_back(std::move(report)).partial));
 }
 
@@ -82,7 +83,11 @@ void ReplyBox::flush_within(Duration delay) {
 void ReplyBox::flush() {
   scheduler_.check_waiting();  // This runs at least once a heartbeat while an order waits.
   ready_.crowded = kept_.crowded();
+  const Instant now = env_.loop.now();
+  for (std::size_t i = 0; i < ready_since_.size(); ++i)
+    ready_.reports[i].waits.set(env_.level, &HostWaits::hold_us, count_us(now - ready_since_[i]));
   bus_.send(coordinator_, ready_);
+  ready_since_.clear();
   ready_.reports.clear();
   ready_.answers.clear();
   ready_.testimonies.clear();

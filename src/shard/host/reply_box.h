@@ -39,6 +39,7 @@ class ReplyBox {
   const NodeId coordinator_;
   ReplyStream stream_;
   Replies ready_;
+  std::vector<Instant> ready_since_;  // By report.
   std::size_t ready_bytes_ = 0;
   std::deque<std::size_t> owed_;  // By wave.
   Duration hold_{};

@@ -34,6 +34,10 @@ Result<> check_whole(const Job& job, std::span<const OrderRun::Shard> shards) {
   return {};
 }
 
+HostWaits waits_of(const OrderRun::Outcome& outcome, Duration fence, Duration since_fence) {
+  return {count_us(fence), count_us(since_fence - outcome.worked - outcome.parked), count_us(outcome.parked)};
+}
+
 }  // namespace
 
 struct ShardHost::FencedWave {
@@ -48,6 +52,7 @@ struct ShardHost::FencedWave {
   std::vector<Entry> entries;
   // Such a wave is taken whole. One call can have several orders here, and must not be refused for those alone.
   bool found_host_idle = false;
+  Instant fenced;
 };
 
 ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifacts, Cluster& cluster)
@@ -130,6 +135,7 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
   }
   auto on_fenced = [this, from, groups, wave, orders = std::move(orders),
                     arrived = env_.loop.now()](std::vector<Fenced> outcomes) mutable {
+    wave->fenced = env_.loop.now();
     wave->entries.reserve(groups.size());
     for (std::size_t i = 0; i < groups.size(); ++i) {
       auto& entry = wave->entries.emplace_back(outcomes[i].hint);
@@ -187,9 +193,10 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   }
 
   auto on_outcome =
-      [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
-       wants_receipt = accepted.job.wants_receipt,
+      [this, deadline, coordinator = accepted.coordinator, report = std::move(report), arrived = accepted.arrived,
+       fenced = accepted.wave->fenced, wants_receipt = accepted.job.wants_receipt,
        job = accepted.order.targets.keys ? 0 : checksum(accepted.order.job)](OrderRun::Outcome outcome) mutable {
+        report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
         complete(report, std::move(outcome), coordinator, deadline, wants_receipt, job);
         reply(coordinator, std::move(report), deadline);
       };

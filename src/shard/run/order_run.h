@@ -63,6 +63,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
     bool reused = false;            // Some of it came from a cache, and not from the shards' rows.
     bool newer = false;             // It may hold later changes than the shards' versions do.
+    Duration parked{};              // For the disk.
   };
 
   // Calls `done` on the loop.

@@ -183,6 +183,19 @@ struct Declined {
   LeaderHint hint;
 };
 
+// For the timings of a call, which no deadline lets come near 32 bits.
+inline std::uint32_t count_us(Duration time) { return static_cast<std::uint32_t>(std::max(time, Duration{}).count()); }
+
+// What an order waited for on its host.
+struct HostWaits {
+  std::uint32_t fence_us = 0;
+  std::uint32_t queue_us = 0;  // For a worker, or for its sums to be made.
+  std::uint32_t disk_us = 0;   // While it was parked.
+  std::uint32_t hold_us = 0;   // As a finished reply, for the others of its wave.
+
+  bool operator==(const HostWaits&) const = default;
+};
+
 // The reply to an order. Both lists keep the order's order.
 struct Report {
   AskId id;
@@ -199,6 +212,7 @@ struct Report {
   std::uint64_t relayed_bytes = 0;  // and what passed between it and its hosts.
   // For how long the next cheap order had waited on the host when this one ended. From a relay, the longest.
   Since<3, std::uint32_t> queue_us;
+  Since<3, HostWaits> waits;  // A relay tells none.
 
   // Whether it is an error that asking again, perhaps elsewhere, cannot mend.
   bool ends_call() const;

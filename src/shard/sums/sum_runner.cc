@@ -89,6 +89,7 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
   const Instant began = env_.loop.now();
   // The run on all rows refuses it at once.
   if (pending.setup.is_withdrawn() || began >= pending.setup.deadline) return Served::failed;
+  if (pending.parkings > 0) pending.parked += began - pending.tried_at;
   rows::Misses misses;
   if (pending.parkings > kMostParkings) misses.be_patient();
   Result<Verdict> verdict = Served::failed;
@@ -159,6 +160,7 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
   if (auto* outcome = std::get_if<OrderRun::Outcome>(&verdict)) {
     orders_.Increment();
     outcome->worked = pending->worked;
+    outcome->parked = pending->parked;
     return pending->done(std::move(*outcome));
   }
   if (const auto* reason = std::get_if<Served>(&verdict)) {

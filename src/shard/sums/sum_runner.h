@@ -39,6 +39,7 @@ class SumRunner {
     int parkings = 0;
     bool may_scan = false;  // The blocks whose sums are being made.
     Duration worked{};
+    Duration parked{};
     Instant tried_at;
   };
   enum class Again : std::uint8_t { as_dear, after_the_disk, after_the_making };
