@@ -90,9 +90,11 @@ void fuzz(std::string_view bytes) {
                   second));
   ask(fmt::format("select l, max({}) from t left join {} on k = a and {} group by 1", first, other, second));
   if (const Result<Question> question = question_of({.body = text}))
-    std::ignore = parse(question->sql, question->parameters);
+    std::ignore = parse(question->sql, {question->parameters});
   const std::vector<Parameter> given{Literal{true, text}, Parameter(), std::vector<Literal>(2, {false, "1"})};
-  std::ignore = parse("select " + text, given);
+  std::ignore = parse("select " + text, {given});
+  std::ignore = describe({.sql = "select " + text, .readable = " * ", .session = Session()},
+                         std::make_shared<const Catalog>(test_catalog()));
 }
 
 }  // namespace

@@ -240,8 +240,8 @@ TEST(Query, APercentileIsFoundThoughWritesMoveItBetweenRounds) {
 TEST(Query, AStatementIsDescribedWithoutRunning) {
   const auto types_of = [](const std::string& sql) {
     std::vector<std::string> types;
-    const auto headings = describe({.sql = sql, .readable = " t "}, std::make_shared<const Catalog>(test_catalog()));
-    for (const Heading& heading : headings.value()) types.push_back(heading.type_name());
+    const auto described = describe({.sql = sql, .readable = " t "}, std::make_shared<const Catalog>(test_catalog()));
+    for (const Heading& heading : described.value().headings) types.push_back(heading.type_name());
     return types;
   };
   EXPECT_THAT(types_of("select *, e::date from t"),
@@ -249,6 +249,22 @@ TEST(Query, AStatementIsDescribedWithoutRunning) {
   EXPECT_THAT(
       types_of("select count(*), sum(a), max(g), avg(a), max(g) + 1, max(a) + 1, (select min(b) from t) from t"),
       ElementsAre("int64", "decimal(38,0)", "int32", "float64", "int64", "decimal(38,0)", "string"));
+}
+
+TEST(Query, AParameterHasTheTypeOfItsPlace) {
+  const auto types_of = [](const std::string& sql, std::vector<Oid> declared = {}) {
+    return describe({.sql = sql, .parameter_types = std::move(declared), .readable = " t ", .session = Session()},
+                    std::make_shared<const Catalog>(test_catalog()))
+        .value()
+        .parameter_types;
+  };
+  using namespace oid;  // NOLINT(google-build-using-namespace)
+  EXPECT_THAT(types_of("select $1 from t where a = $2 and f > $3 and e between $4 and $5 and b like $6 and d = $7 "
+                       "and c in ($8, 1) and e::date = $9 limit $10"),
+              ElementsAre(kText, kInt8, kNumeric, kTimestampTz, kTimestampTz, kText, kBool, kFloat8, kDate, kInt8));
+  EXPECT_THAT(types_of("select date_trunc($1, e + $2), round(f * $3, $4), $5::date, $7::bigint from t"),
+              ElementsAre(kText, kInterval, kNumeric, kInt8, kDate, kText, kInt8));
+  EXPECT_THAT(types_of("select a from t where a = $1 and e > $2", {kInt4, 0}), ElementsAre(kInt4, kTimestampTz));
 }
 
 TEST(Query, TablesInMemoryNeedNoRightAndNoHost) {

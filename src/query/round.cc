@@ -15,9 +15,13 @@ struct Asked {
 };
 
 // All rights are checked before anything else is said of the statement.
-Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog) {
-  Asked asked{{.readable = question.readable, .now_us = question.now_us, .memory = question.memory},
-              TH_TRY(parse(question.sql, question.parameters)),
+Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog,
+                                         bool describes = false) {
+  Asked asked{{.readable = question.readable,
+               .now_us = question.now_us,
+               .session = question.session,
+               .memory = question.memory},
+              TH_TRY(parse(question.sql, {question.parameters, question.parameter_types, describes})),
               std::move(catalog)};
   for (const TableName& name : asked.statement.parsed->tables) {
     Table table = TH_TRY(find_table(name, question, *asked.catalog));
@@ -39,6 +43,8 @@ class Planning final : public Surroundings {
   Result<Table> find_table(const TableName& name) const override {
     return query::find_table(name, asked_.question, *asked_.catalog);
   }
+
+  const Session* session() const override { return asked_.question.session ? &*asked_.question.session : nullptr; }
 
   std::uint64_t call_bytes() const override { return call_bytes_; }
 
@@ -108,9 +114,17 @@ struct Round::Progress {
   std::optional<QueryPlan> whole;
 };
 
-Result<std::vector<Heading>> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
-  const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog)));
-  return TH_TRY(Planning(*asked, {}, {}, 0).run()).headings;
+Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
+  const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog), /*describes=*/true));
+  QueryPlan plan = TH_TRY(Planning(*asked, {}, {}, 0).run());
+  std::vector<Oid> types = question.parameter_types;
+  types.resize(std::max(types.size(), asked->statement.text.highest_parameter()));
+  for (std::uint32_t number = 0; Oid & type : types) {
+    const auto inferred = plan.parameter_types.find(++number);
+    if (type == 0 || type == oid::kUnknown)
+      type = inferred != plan.parameter_types.end() ? inferred->second : oid::kText;
+  }
+  return Description{std::move(plan.headings), std::move(types)};
 }
 
 Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,

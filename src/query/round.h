@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "query/plan/planner.h"
+#include "query/postgres/session.h"
 #include "query/query.h"
 #include "query/step.h"
 
@@ -16,13 +17,21 @@ using MemoryTables = std::map<std::string, MemoryTable, std::less<>>;
 struct Question {
   std::string sql;
   std::vector<Parameter> parameters;
-  std::string readable;  // See spell_readable().
+  std::vector<Oid> parameter_types;  // Zero, or none, leaves it to the parameter's place.
+  std::string readable;              // See spell_readable().
   std::int64_t now_us = 0;
+  std::optional<Session> session;              // With one, names and times follow PostgreSQL's rules.
   std::shared_ptr<const MemoryTables> memory;  // Or null.
 };
 
-// The columns of its answer, without running anything.
-Result<std::vector<Heading>> describe(const Question& question, std::shared_ptr<const Catalog> catalog);
+struct Description {
+  std::vector<Heading> headings;
+  std::vector<Oid> parameter_types;  // None is zero.
+};
+
+// Without running anything, and without the values of parameters. A number that this calls a decimal may turn out an
+// integer, or have another scale.
+Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog);
 
 // A query that waits for the hosts to run one stage. Immutable, so a step that was cut short can be taken again.
 class Round {

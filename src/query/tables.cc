@@ -43,7 +43,7 @@ Result<Table> find_table(const TableName& name, const Question& question, const 
 
 Result<> check_right(const abi::Request& request, const Catalog& catalog) {
   const Question question = TH_TRY(question_of(request));
-  const Statement statement = TH_TRY(parse(question.sql, question.parameters));
+  const Statement statement = TH_TRY(parse(question.sql, {question.parameters, question.parameter_types}));
   for (const TableName& name : statement.parsed->tables) {
     const Result<Table> table = find_table(name, question, catalog);
     if (!table && table.error().code != Code::not_found) return std::unexpected(table.error());

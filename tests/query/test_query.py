@@ -109,7 +109,7 @@ REFUSALS = {
     "select distinct on (kind) kind from ledger": "DISTINCT ON",
     "select corr(amount, id) from ledger": "the function corr",
     "select count(*) from ledger where note similar to 'a'": "SIMILAR TO",
-    "select count(*) from ledger where note = E'a\\'b'": "a string with escapes",
+    "select count(*) from ledger where note = U&'a\\0062'": "a string with U&",
     "select count(*) from ledger where id = $1": "has no value",
     "select count(*) from ledger group by ts at time zone 'Mars'": "not the name of a time zone",
     "select count(*) from ledger group by date_trunc('fortnight', ts)": "the unit 'fortnight'",

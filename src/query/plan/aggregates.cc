@@ -109,7 +109,10 @@ class AggregateBinder {
   }
 
   Result<Constant> fraction_at(TermId id) {
-    Constant given = terms_.constant_at(TH_TRY(terms_.number(id, call_.name))).value_or(Constant());
+    id = TH_TRY(terms_.number(id, call_.name));
+    if (terms_.type(id).is_float() && terms_.facts(id).is_fixed)
+      id = TH_TRY(terms_.to_exact(TH_TRY(terms_.as_quotient_if_float(id)), Pick::kDigits));
+    Constant given = terms_.constant_at(id).value_or(Constant());
     if (given.type.kind == Kind::exact && given.type.scale <= Pick::kDigits && given.value >= 0 &&
         given.value <= power_of_ten(given.type.scale))
       return given;

@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "ingest/formats/bad_input.h"
 #include "query/plan/functions.h"
+#include "query/plan/headings.h"
 #include "query/plan/sources.h"
 #include "query/plan/subqueries.h"
 #include "query/plan/windows.h"
@@ -121,12 +122,27 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   Result<> bind_outputs() {
     for (std::size_t at = 0; const Item& item : items_) {
       const TermId term = TH_TRY(storable(terms_, TH_TRY(grouped(TH_TRY(bind_item(at++, {}))))));
-      std::string name = item.value == nullptr ? item.column.name
-                         : item.alias.empty()  ? name_for(*item.value).value_or(fmt::format("column{}", at))
-                                               : context_.text.as_written(item.alias);
-      block_.outputs.push_back({std::move(name), term});
+      if (item.value == nullptr) {
+        block_.outputs.push_back({item.column.name, term, item.column.declared});
+      } else if (context_.surroundings.session() != nullptr) {
+        block_.outputs.push_back({item.alias.empty() ? postgres_name_of(*item.value) : item.alias, term,
+                                  TH_TRY(declared_type(*item.value, term, {.aliases = at - 1}))});
+      } else {
+        block_.outputs.push_back({item.alias.empty() ? name_for(*item.value).value_or(fmt::format("column{}", at))
+                                                     : context_.text.as_written(item.alias),
+                                  term});
+      }
     }
     return {};
+  }
+
+  Result<Oid> declared_type(const Syntax& value, TermId term, Place place) {
+    const Scope::Name* const column =
+        value.kind == Form::column ? scope_.find(value).value_or(Scope::Found()).column : nullptr;
+    if (column != nullptr && column->declared != 0) return column->declared;
+    if (terms_.type(term).kind != Kind::time) return declared_type_of(value, Clock::unknown);
+    return declared_type_of(value,
+                            TH_TRY(context_.clocks.of(value, [&](const Syntax& part) { return bind(part, place); })));
   }
 
   Result<> bind_having() {

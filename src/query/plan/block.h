@@ -41,6 +41,7 @@ struct Block {
   struct Output {
     std::string name;
     TermId term = 0;
+    Oid declared = 0;  // PostgreSQL's type, where the syntax tells more than the term.
   };
 
   std::vector<Source> sources;  // The first is not on the right of a LEFT JOIN.

@@ -29,8 +29,8 @@ Result<TermId> plain_call(const Invocation& call) {
   return call.terms.call(Called, {call.args.begin(), call.args.end()}, call.name);
 }
 
-// The value of a constant that must be a string.
-Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what);
+// The value of a constant that must be a string. A placeholder has the value `sample`.
+Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what, std::string_view sample = "");
 Result<TermId> date_of(Terms& terms, TermId time);
 
 }  // namespace th::query

@@ -5,6 +5,7 @@
 
 #include "query/plan/clocks.h"
 #include "query/plan/terms.h"
+#include "query/postgres/session.h"
 #include "query/run/tree.h"
 #include "query/sql/syntax.h"
 #include "rows/column/schema.h"
@@ -88,6 +89,8 @@ class Surroundings {
  public:
   virtual ~Surroundings() = default;
   virtual Result<Table> find_table(const TableName& name) const = 0;
+  // Or null.
+  virtual const Session* session() const = 0;
   // What one stage may send.
   virtual std::uint64_t call_bytes() const = 0;
   // Whether the groups that a join needs of this table have proved too many.

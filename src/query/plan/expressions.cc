@@ -51,11 +51,11 @@ Result<TermId> ExpressionBinder::bind_in(const Syntax& value, Place place) {
     constant ? items.push_back(*std::move(constant)) : others.push_back(term);
   }
   if (items.empty() && others.empty()) return bind_word("false");
-  Kind kind = terms_.type(subject).kind;
-  for (const TermId other : others) kind = kind_for_quoted(kind, terms_.type(other).kind);
-  for (const Constant& item : items) kind = kind_for_quoted(kind, item.type.kind);
-  for (Constant& item : items) item = TH_TRY(read_as(std::move(item), kind));
-  subject = TH_TRY(terms_.reread(subject, kind));
+  Type type = terms_.type(subject);
+  for (const TermId other : others) type = type_for_quoted(type, terms_.type(other));
+  for (const Constant& item : items) type = type_for_quoted(type, item.type);
+  for (Constant& item : items) item = TH_TRY(terms_.read(std::move(item), type));
+  subject = TH_TRY(terms_.reread(subject, type));
   TermId any = TH_TRY(terms_.listed(subject, std::move(items)));
   for (const TermId other : others)
     any = TH_TRY(terms_.join(Op::any, any, TH_TRY(terms_.compare("=", subject, other))));
@@ -237,8 +237,7 @@ Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::span<co
 
 // As in INTERVAL '7' DAY.
 Result<TermId> ExpressionBinder::interval_of(TermId count, const std::string& unit) {
-  const std::int64_t number =
-      TH_TRY(whole_number(terms_, TH_TRY(terms_.number(count, "INTERVAL")), INT32_MAX, "an interval"));
+  const std::int64_t number = TH_TRY(whole_number(terms_, count, INT32_MAX, "an interval"));
   return terms_.constant(TH_TRY(read_as({{Kind::text}, 0, fmt::format("{} {}", number, unit)}, Kind::interval)));
 }
 

@@ -48,6 +48,7 @@ Result<TermId> parsed(Terms& terms, TermId id, Type type, std::string_view what)
 // Its size is not checked: the value stays exact.
 Result<TermId> cast_to_exact(Terms& terms, TermId id, std::optional<std::int64_t> scale) {
   constexpr std::string_view kWhat = "a cast to a number";
+  if (scale == 0) id = TH_TRY(terms.reread(id, Type()));
   if (terms.type(id).kind == Kind::boolean) id = TH_TRY(terms.retype(id, Type()));
   if (!scale && terms.type(id).kind == Kind::text && !terms.constant_at(id))
     return unsupported("a cast of strings to numeric without a scale");
@@ -59,15 +60,16 @@ Result<TermId> cast_to_exact(Terms& terms, TermId id, std::optional<std::int64_t
 }  // namespace
 
 Result<std::int64_t> whole_number(const Terms& terms, TermId id, std::int64_t most, std::string_view what) {
-  const Constant constant = terms.constant_at(id).value_or(Constant());
+  const Constant constant = terms.read(terms.constant_at(id).value_or(Constant()), Type()).value_or(Constant());
   const Int128 value = constant.value.value_or(-1);
   if (constant.type != Type() || value < 0 || value > most)
     return bad_sql("{} must be a whole number from 0 to {}", what, most);
   return static_cast<std::int64_t>(value);
 }
 
-Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what) {
+Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what, std::string_view sample) {
   const Constant constant = terms.constant_at(id).value_or(Constant());
+  if (constant.parameter != 0) return std::string(sample);
   if (constant.type.kind != Kind::text || !constant.value) return bad_sql("{} must be a string in quotes", what);
   return constant.text;
 }
@@ -100,7 +102,7 @@ Result<TermId> cast(Terms& terms, const std::string& type, Args args) {
                          args.size() == 2 ? 0 : TH_TRY(whole_number(terms, args[2], kMostDigits, "a scale")));
   }
   if (args.size() != 1) return unsupported(what + " with a size");
-  if (is({"int2", "int4", "int8", "hugeint"})) {
+  if (is({"int2", "int4", "int8", "oid", "hugeint"})) {
     const bool is_float = terms.type(args[0]).kind == Kind::real;
     return is_float ? terms.call(Function::round_even, {args[0]}, what) : cast_to_exact(terms, args[0], 0);
   }

@@ -39,8 +39,9 @@ Result<TermId> round_as(Terms& terms, const std::string& name, TermId number, in
 Result<TermId> round(const Invocation& call) {
   Terms& terms = call.terms;
   const TermId number = TH_TRY(terms.number(call.args[0], call.name));
-  const Constant given =
-      call.args.size() == 1 ? Constant{Type(), 0} : terms.constant_at(call.args[1]).value_or(Constant());
+  const Constant given = call.args.size() == 1
+                             ? Constant{Type(), 0}
+                             : TH_TRY(terms.read(terms.constant_at(call.args[1]).value_or(Constant()), Type()));
   const Int128 digits = given.value.value_or(kUnbounded);
   if (given.type != Type() || digits > kMostDigits || digits < -Terms::kMostCellDigits) {
     return bad_sql("the digits of {} must be a whole number from -{} to {}", call.name, Terms::kMostCellDigits,

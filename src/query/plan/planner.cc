@@ -4,6 +4,7 @@
 #include "query/plan/binder.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
+#include "query/plan/headings.h"
 #include "query/plan/host_joins.h"
 #include "query/plan/joined_groups.h"
 #include "query/plan/joins.h"
@@ -11,8 +12,6 @@
 
 namespace th::query {
 namespace {
-
-constexpr std::uint8_t kWidestPrecision = 38;
 
 // A condition on keys alone is applied to the rows, where a scan may take it. A float's key is not quite its value.
 void move_conditions_of_keys(Context& context, Block& block) {
@@ -106,25 +105,6 @@ bool lists_rows(const Block& block) {
   });
 }
 
-Heading heading_of(Context& context, const Block::Output& output) {
-  using enum Heading::Sort;
-  const Type type = context.terms.type(output.term);
-  if (type.kind != Kind::exact) {
-    return {output.name, type.is_float()               ? float64
-                         : type.kind == Kind::boolean  ? boolean
-                         : type.kind == Kind::time     ? timestamp
-                         : type.kind == Kind::date     ? date
-                         : type.kind == Kind::interval ? interval
-                                                       : string};
-  }
-  const Column* const origin = context.input_of(output.term).origin;
-  if (origin != nullptr && origin->type == ColumnType::int32) return {output.name, int32};
-  if (origin != nullptr && origin->type == ColumnType::decimal)
-    return {output.name, decimal, origin->precision, type.scale};
-  if (type.scale == 0 && context.bits_of(output.term) <= 64) return {output.name, int64};
-  return {output.name, decimal, kWidestPrecision, type.scale};
-}
-
 // The branch takes the conditions if it can, and gives only the columns that are wanted of it.
 Result<Flow> plan_branch(Context& context, const Source& source, Block branch, std::span<const TermId> conditions,
                          std::span<const TermId> wanted) {
@@ -160,8 +140,13 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
   Context context(statement.text, surroundings, now_us, level);
   Block block = TH_TRY(bind_select(context, *statement.parsed->select));
   QueryPlan plan{.lists_rows = lists_rows(block)};
-  for (const Block::Output& output : block.outputs) plan.headings.push_back(heading_of(context, output));
-  plan.tree = TH_TRY(plan_block(context, std::move(block))).tree;
+  std::vector<TermId> checked;
+  for (Block::Output output : block.outputs) {
+    plan.headings.push_back(TH_TRY(heading_of(context, output)));
+    checked.push_back(output.term);
+  }
+  plan.tree = TH_TRY(project(context, TH_TRY(plan_block(context, std::move(block))), checked)).tree;
+  for (const auto [number, type] : context.terms.parameter_types()) plan.parameter_types[number] = oid_of(type);
   return plan;
 }
 

@@ -9,6 +9,7 @@ struct QueryPlan {
   Tree tree;
   std::vector<Heading> headings;
   bool lists_rows = false;
+  std::map<std::uint32_t, Oid> parameter_types;  // Of the placeholders whose places tell them.
 };
 
 Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level);

@@ -80,7 +80,7 @@ Result<std::vector<Block::Output>> Scope::all_columns(const std::string& owner) 
   for (const Named& table : tables_) {
     for (const Name& column : table.columns) {
       if (owner.empty() ? !column.is_merged : absl::EqualsIgnoreCase(table.alias, owner))
-        all.push_back({column.name, TH_TRY(term_of(column))});
+        all.push_back({column.name, TH_TRY(term_of(column)), column.declared});
     }
   }
   return all;

@@ -12,6 +12,7 @@ class Scope {
   struct Name {
     std::string name;
     std::variant<TermId, Term> value;
+    Oid declared = 0;        // See Block::Output.
     bool is_merged = false;  // USING has made it one with a column to its left.
   };
   struct Found {

@@ -119,13 +119,16 @@ class SourceBinder {
       if (context_.input_of(id).origin != input.origin) input.origin = nullptr;
     }
     add_column(names, branches[0].outputs[column].name, type, nullable, input);
+    const Oid declared = branches[0].outputs[column].declared;
+    const auto agrees = [&](const Block& branch) { return branch.outputs[column].declared == declared; };
+    if (std::ranges::all_of(branches, agrees)) names.back().declared = declared;
   }
 
   // An order that the outer SELECT does not change is kept.
   Names flatten(Block inner, bool is_alone) {
     Names names;
     for (Block::Output& output : std::exchange(inner.outputs, {}))
-      names.push_back({std::move(output.name), output.term});
+      names.push_back({std::move(output.name), output.term, output.declared});
     std::erase_if(inner.sources, [](const Source& source) { return source.is_unit(); });
     if (is_alone) {
       block_ = std::move(inner);

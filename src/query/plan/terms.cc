@@ -22,6 +22,7 @@ Term term_of(Constant constant) {
   if (!constant.value) return {Op::null, constant.type, /*nullable=*/true};
   Term term{.op = Op::constant, .type = constant.type, .low = Wide::of(*constant.value), .high = {constant.months}};
   if (constant.type.kind == Kind::text) term.texts = {std::move(constant.text)};
+  if (constant.parameter != 0) term.list = {constant.parameter};
   return term;
 }
 
@@ -60,7 +61,8 @@ std::optional<Constant> Terms::constant_at(TermId id) const {
   const Term& term = terms_[id];
   if (term.op == Op::null) return Constant{term.type};
   if (term.op != Op::constant) return std::nullopt;
-  return Constant{term.type, term.low.value(), term.texts.empty() ? "" : term.texts[0], term.high.low};
+  return Constant{term.type, term.low.value(), term.texts.empty() ? "" : term.texts[0], term.high.low,
+                  static_cast<std::uint32_t>(term.list.empty() ? 0 : term.list[0])};
 }
 
 Result<TermId> Terms::add(Term term) {
@@ -140,21 +142,33 @@ Result<TermId> Terms::as_quotient_if_float(TermId id) {
   return add({.op = Op::to_real, .type = kQuotient, .args = {id}, .low = {1}});
 }
 
-Result<TermId> Terms::reread(TermId id, Kind kind) {
-  if (terms_[id].op != Op::constant || type(id).kind != Kind::text) return id;
-  return constant(TH_TRY(read_as(constant_at(id).value_or(Constant()), kind)));
+// Placeholders ascend, as bounds must, and a decimal is a fraction.
+Result<Constant> Terms::read(Constant constant, Type type) const {
+  if (constant.parameter == 0 || type.kind == Kind::text || type.kind == Kind::unknown)
+    return read_as(std::move(constant), type.kind);
+  if (type.kind == Kind::quotient || type.scale != 0) type = kAnyNumber;
+  parameter_types_.emplace(constant.parameter, type);
+  const Int128 unit = type.is_time() || type.kind == Kind::interval ? kDayUs : 1;
+  return Constant{type, type == kReal      ? cell_of(0.001 * constant.parameter)
+                        : type == kBoolean ? 1
+                                           : unit * constant.parameter};
+}
+
+Result<TermId> Terms::reread(TermId id, Type type) {
+  if (terms_[id].op != Op::constant || this->type(id).kind != Kind::text) return id;
+  return constant(TH_TRY(read(constant_at(id).value_or(Constant()), type)));
 }
 
 Result<std::vector<TermId>> Terms::reread_together(std::span<const TermId> ids) {
-  Kind kind = Kind::unknown;
-  for (const TermId id : ids) kind = kind_for_quoted(kind, type(id).kind);
+  Type wanted{Kind::unknown};
+  for (const TermId id : ids) wanted = type_for_quoted(wanted, type(id));
   std::vector<TermId> read;
-  for (const TermId id : ids) read.push_back(TH_TRY(reread(id, kind)));
+  for (const TermId id : ids) read.push_back(TH_TRY(reread(id, wanted)));
   return read;
 }
 
 Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
-  id = TH_TRY(reread(id, type.kind));
+  id = TH_TRY(reread(id, type));
   const Type from = this->type(id);
   if (from == type) return id;
   if (from.kind == Kind::unknown) return constant({type});
@@ -178,7 +192,7 @@ Result<TermId> Terms::long_constant(Int128 units, Type type) {
 }
 
 Result<TermId> Terms::number(TermId id, std::string_view what) {
-  id = TH_TRY(reread(id, Kind::exact));
+  id = TH_TRY(reread(id, kAnyNumber));
   if (type(id).is_number()) return id;
   if (type(id).kind == Kind::unknown) return constant({Type()});
   return bad_sql("{} takes a number, and not {}", what, name_of(type(id)));
@@ -189,8 +203,8 @@ Result<TermId> Terms::time(TermId id, std::string_view what) {
 }
 
 Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_view what) {
-  a = TH_TRY(reread(a, type(b).kind));
-  b = TH_TRY(reread(b, type(a).kind));
+  a = TH_TRY(reread(a, type(b)));
+  b = TH_TRY(reread(b, type(a)));
   const Type one = type(a);
   const Type other = type(b);
   Type common = one.kind == Kind::unknown ? other : one;
@@ -272,7 +286,7 @@ Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
   const bool is_flipped = constant_at(a) && !constant_at(b);
   if (is_flipped) std::swap(a, b);
   const bool is_less = (sign == "<") != is_flipped;
-  b = TH_TRY(reread(b, type(a).kind));
+  b = TH_TRY(reread(b, type(a)));
   const Constant fixed = constant_at(b).value_or(Constant());
   if (fixed.value && has_place_for(type(a), fixed.type)) {
     const auto [low, high] = place_of(fixed, type(a));
@@ -293,7 +307,7 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
   Term list{.op = Op::listed, .type = kBoolean, .args = {id}};
   std::vector<Constant> others;
   for (Constant& written : items) {
-    Constant item = TH_TRY(read_as(std::move(written), subject.kind));
+    Constant item = TH_TRY(read(std::move(written), subject));
     const bool has_place = item.value && has_place_for(subject, item.type);
     const auto [low, high] = has_place ? place_of(item, subject) : std::pair(kUnbounded, kUnbounded);
     if (item.value && subject.kind == Kind::text && item.type == subject) {
@@ -318,7 +332,7 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
 Result<TermId> Terms::listed_quotient(TermId id, std::vector<Constant> items) {
   int scale = 0;
   for (Constant& item : items) {
-    item = TH_TRY(read_as(std::move(item), Kind::quotient));
+    item = TH_TRY(read(std::move(item), kQuotient));
     scale = std::max<int>(scale, item.type.scale);
   }
   std::vector<Constant> decimals;

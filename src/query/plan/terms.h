@@ -23,6 +23,9 @@ class Terms {
   // Any number of so many digits fits a row's cell.
   static constexpr int kMostCellDigits = 18;
 
+  // What a quoted constant is read as where any number may stand.
+  static constexpr Type kAnyNumber{Kind::exact, 3};
+
   explicit Terms(Level level) : level_(level) {}
 
   // Until the next is made.
@@ -45,8 +48,10 @@ class Terms {
   // As a quotient, a float can become exact: by the digits that it prints.
   Result<TermId> as_quotient_if_float(TermId id);
 
-  // See read_as().
-  Result<TermId> reread(TermId id, Kind kind);
+  // See read_as(). A placeholder becomes some value of the type, which is noted as its parameter's.
+  Result<Constant> read(Constant constant, Type type) const;
+  Result<TermId> reread(TermId id, Type type);
+  const std::map<std::uint32_t, Type>& parameter_types() const { return parameter_types_; }
   // Of values that need one type, as the arguments of `least` do: the quoted ones get it before any two meet.
   Result<std::vector<TermId>> reread_together(std::span<const TermId> ids);
   // To a type that holds every value. `what` is for the error.
@@ -90,6 +95,7 @@ class Terms {
   Level level_;
   std::vector<Term> terms_;
   std::vector<Facts> facts_;
+  mutable std::map<std::uint32_t, Type> parameter_types_;
 };
 
 }  // namespace th::query

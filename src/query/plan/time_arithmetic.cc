@@ -73,9 +73,9 @@ Result<TermId> shift(Terms& terms, int sign, TermId time, TermId interval) {
 
 // A quoted constant after a time is an interval, or else a time that is taken from it.
 Result<TermId> read_after(Terms& terms, char sign, TermId a, TermId b) {
-  const Result<TermId> interval = terms.reread(b, Kind::interval);
+  const Result<TermId> interval = terms.reread(b, kInterval);
   if (interval || sign != '-' || !terms.type(a).is_time()) return interval;
-  const Result<TermId> time = terms.reread(b, terms.type(a).kind);
+  const Result<TermId> time = terms.reread(b, terms.type(a));
   return time ? time : interval;
 }
 
@@ -91,7 +91,7 @@ Result<TermId> time_arithmetic(Terms& terms, char sign, TermId a, TermId b) {
   const int direction = sign == '+' ? 1 : -1;
   b = TH_TRY(read_after(terms, sign, a, b));
   if (terms.type(a) == kInterval && terms.type(b) == kInterval) return add_intervals(terms, direction, a, b);
-  a = TH_TRY(terms.time(TH_TRY(terms.reread(a, terms.type(b).is_time() ? terms.type(b).kind : Kind::time)), what));
+  a = TH_TRY(terms.time(TH_TRY(terms.reread(a, terms.type(b).is_time() ? terms.type(b) : Type{Kind::time})), what));
   if (terms.type(b) == kInterval) return shift(terms, direction, a, b);
   if (sign == '-' && terms.type(b).is_time()) return difference(terms, a, b);
   if (terms.type(a).kind == Kind::date && terms.type(b) == Type()) return add_days(terms, direction, a, b);

@@ -24,7 +24,7 @@ Result<TermId> bucket(Terms& terms, const Constant& width, TermId time, Type typ
 }
 
 Result<Constant> unit_at(const Invocation& call) {
-  const std::string unit = TH_TRY(text_at(call.terms, call.args[0], "the unit of " + call.name));
+  const std::string unit = TH_TRY(text_at(call.terms, call.args[0], "the unit of " + call.name, "day"));
   Result<Constant> width = read_as({{Kind::text}, 0, "1 " + unit}, Kind::interval);
   // Such as `m`, which may be a month.
   if (!width || unit.contains(' ') || unit.size() < 2) return unsupported("the unit " + quoted_text(unit));
@@ -33,7 +33,7 @@ Result<Constant> unit_at(const Invocation& call) {
 
 Result<TermId> in_zone(Terms& terms, Function direction, TermId zone, TermId time) {
   return terms.call(direction, {time}, "a time zone",
-                    {.list = TH_TRY(transitions_of(TH_TRY(text_at(terms, zone, "a time zone"))))});
+                    {.list = TH_TRY(transitions_of(TH_TRY(text_at(terms, zone, "a time zone", "UTC"))))});
 }
 
 Result<TermId> date_trunc(const Invocation& call) {
@@ -50,7 +50,7 @@ Result<TermId> date_trunc(const Invocation& call) {
 
 Result<TermId> time_bucket(const Invocation& call) {
   Terms& terms = call.terms;
-  const Constant width = TH_TRY(read_as(terms.constant_at(call.args[0]).value_or(Constant()), Kind::interval));
+  const Constant width = TH_TRY(terms.read(terms.constant_at(call.args[0]).value_or(Constant()), kInterval));
   const TermId time = TH_TRY(terms.convert(call.args[1], kTime, call.name));
   std::optional<Int128> origin_us = kMondayUs;
   if (call.args.size() == 3) {
@@ -97,7 +97,7 @@ Result<TermId> derived_part(Terms& terms, const std::string& unit, TermId time) 
 Result<TermId> extract(const Invocation& call) {
   Terms& terms = call.terms;
   const std::string written =
-      call.args.size() == 1 ? call.name : TH_TRY(text_at(terms, call.args[0], "the unit of " + call.name));
+      call.args.size() == 1 ? call.name : TH_TRY(text_at(terms, call.args[0], "the unit of " + call.name, "day"));
   std::string unit(absl::StripSuffix(absl::AsciiStrToLower(written), "s"));
   if (unit == "dayofweek" || unit == "dayofyear") unit = unit == "dayofweek" ? "dow" : "doy";
   const bool is_interval = terms.type(call.args.back()) == kInterval;
@@ -187,7 +187,7 @@ constexpr std::array kBuiltins{
 std::span<const Builtin> time_functions() { return kBuiltins; }
 
 Result<TermId> date_of(Terms& terms, TermId time) {
-  time = TH_TRY(terms.reread(time, Kind::date));
+  time = TH_TRY(terms.reread(time, {Kind::date}));
   return bucket(terms, {kInterval, kDayUs}, TH_TRY(terms.time(time, "a cast to a date")), {Kind::date});
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "query/postgres/types.h"
 #include "query/run/relation.h"
 
 namespace th::query {
@@ -12,6 +13,8 @@ struct Heading {
   Sort sort = Sort::string;
   std::uint8_t precision = 0;  // Of a decimal.
   std::uint8_t scale = 0;
+  // PostgreSQL's type. An array is a string in PostgreSQL's form, and a `timestamp` is what a local clock shows.
+  Oid oid = oid::kText;
 
   // As a schema spells it.
   std::string type_name() const;

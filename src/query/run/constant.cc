@@ -107,11 +107,14 @@ std::string_view name_of(Type type) {
 }
 
 Result<Constant> constant_of(const Literal& literal) {
+  if (const std::uint32_t number = parameter_of(literal))
+    return Constant{.type = {Kind::text}, .value = 0, .parameter = number};
   return literal.is_text ? Constant{{Kind::text}, 0, literal.text} : read_number(literal.text);
 }
 
-Kind kind_for_quoted(Kind one, Kind other) {
-  const bool yields = one == Kind::text || one == Kind::unknown || (one == Kind::date && other == Kind::time);
+Type type_for_quoted(Type one, Type other) {
+  const bool yields =
+      one == Type{Kind::text} || one.kind == Kind::unknown || (one.kind == Kind::date && other.is_time());
   return yields ? other : one;
 }
 

@@ -9,7 +9,8 @@ struct Constant {
   Type type{Kind::unknown};
   std::optional<Int128> value;  // Nothing is null. A text has zero.
   std::string text;
-  std::int64_t months = 0;  // Of an interval, beside the microseconds.
+  std::int64_t months = 0;      // Of an interval, beside the microseconds.
+  std::uint32_t parameter = 0;  // A text that holds the place of this parameter, while a statement is described.
 };
 
 std::string_view name_of(Type type);
@@ -19,7 +20,7 @@ Result<Constant> constant_of(const Literal& literal);
 // A text stands for the kind of value that its place wants, as '2026-01-31' does beside a time. Any other constant
 // stays as it is. A time without an offset is in UTC. A date is the one that is written, whatever follows it.
 Result<Constant> read_as(Constant constant, Kind kind);
-// What a text is read as if it stands beside values of both kinds.
-Kind kind_for_quoted(Kind one, Kind other);
+// What a text is read as if it stands beside values of both types.
+Type type_for_quoted(Type one, Type other);
 
 }  // namespace th::query

@@ -1,6 +1,7 @@
 #include "query/sql/literals.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 
+#include "base/contains.h"
 #include "ingest/formats/bad_input.h"
 #include "query/sql/refusal.h"
 
@@ -16,6 +18,9 @@ namespace {
 
 constexpr std::size_t kMostParsedNameBytes = 63;
 constexpr std::size_t kMostGivenBytes = 8 << 20;
+constexpr std::size_t kMostParameters = UINT16_MAX;
+// No text that is UTF-8 starts with it.
+constexpr std::string_view kPlaceholder = "\xff";
 
 // Every name that the parser sees as it was written is shorter.
 std::string stand_in(std::size_t number) { return fmt::format("{:0{}}", number, kMostParsedNameBytes); }
@@ -99,7 +104,44 @@ std::size_t number_size(std::string_view text) {
   return after > exponent ? after : end;
 }
 
+bool starts_escaped(std::string_view text) { return text.starts_with("e'") || text.starts_with("E'"); }
+
+// As in E'one\ntwo'.
+std::optional<Literal> take_escaped(std::string_view& rest) {
+  std::string in_c;
+  for (std::size_t at = 2; at < rest.size(); ++at) {
+    const char next = at + 1 < rest.size() ? rest[at + 1] : ' ';
+    if (rest[at] == '\'' && next != '\'') {
+      Literal literal{true};
+      if (!absl::CUnescape(in_c, &literal.text) || !simdjson::validate_utf8(literal.text)) break;
+      take(rest, at + 1);
+      return literal;
+    }
+    if (rest[at] == '\\' && std::string_view("bfnrt01234567xuU\\").contains(next)) in_c += '\\';
+    if (rest[at] == '\\' || rest[at] == '\'') ++at;
+    in_c += rest.substr(at, 1);
+  }
+  return std::nullopt;
+}
+
+// The $tag$ that the text starts with, or nothing.
+std::string_view dollar_tag(std::string_view text) {
+  const std::size_t end = end_of_run(text, 1, is_in_word);
+  return text.starts_with('$') && end < text.size() && text[end] == '$' && !is_digit(text[1]) ? text.substr(0, end + 1)
+                                                                                              : "";
+}
+
+bool starts_string(std::string_view text) {
+  return text.starts_with('\'') || starts_escaped(text) || !dollar_tag(text).empty();
+}
+
 std::optional<Literal> take_literal(std::string_view& rest) {
+  if (starts_escaped(rest)) return take_escaped(rest);
+  if (const std::string_view tag = dollar_tag(rest); !tag.empty()) {
+    const std::size_t end = rest.find(tag, tag.size());
+    if (end == std::string_view::npos) return std::nullopt;
+    return Literal{true, std::string(take(rest, end + tag.size()).substr(tag.size(), end - tag.size()))};
+  }
   if (!rest.starts_with('\'')) {
     const std::size_t size = number_size(rest);
     if (size == 0 || (size < rest.size() && is_in_word(rest[size]))) return std::nullopt;
@@ -120,9 +162,26 @@ std::span<const Literal> literals_in(const Parameter& given) {
   return {one, one != nullptr ? 1U : 0U};
 }
 
+bool is_exact(Oid type) {
+  return contains(std::array{oid::kInt2, oid::kInt4, oid::kInt8, oid::kOid, oid::kNumeric}, type);
+}
+
+// A string may still stand for any type, as a quoted constant does.
+std::string_view cast_to(Oid type) {
+  const PgType* const known = find_pg_type(type == oid::kFloat4 ? oid::kFloat8 : type);
+  const bool is_cast = known != nullptr && (is_exact(type) || std::string_view("BDT").contains(known->category) ||
+                                            known->oid == oid::kFloat8);
+  return is_cast ? known->name : "";
+}
+
 }  // namespace
 
-Result<Lifted> Lifted::from(std::string_view sql, std::span<const Parameter> given) {
+std::uint32_t parameter_of(const Literal& literal) {
+  std::uint32_t number = 0;
+  return literal.text.starts_with(kPlaceholder) && absl::SimpleAtoi(literal.text.substr(1), &number) ? number : 0;
+}
+
+Result<Lifted> Lifted::from(std::string_view sql, Parameters given) {
   if (!simdjson::validate_utf8(sql)) return bad_sql("it is not UTF-8");
   Lifted lifted;
   lifted.given_ = given;
@@ -188,12 +247,12 @@ Result<> Lifted::take_token(std::string_view& rest) {
   has_ended_ = rest[0] == ';';
   const bool may_open_list = std::exchange(follows_in_, false);
   const bool is_alias = std::exchange(follows_as_, false);
-  if (rest[0] == '\'' || number_size(rest) != 0) {
-    if (rest[0] == '\'' && (absl::EndsWithIgnoreCase(shape_, " e") || absl::EndsWithIgnoreCase(shape_, "u&")))
-      return unsupported("a string with escapes");
+  if (starts_string(rest) || number_size(rest) != 0) {
+    if (rest[0] == '\'' && absl::EndsWithIgnoreCase(shape_, "u&")) return unsupported("a string with U& before it");
     std::optional<Literal> literal = take_literal(rest);
     if (!literal)
-      return bad_sql("{} at {}", rest[0] == '\'' ? "a string does not close" : "no number", quoted_text(rest));
+      return bad_sql("{} at {}", starts_string(rest) ? "a string does not close, or has a bad escape," : "no number",
+                     quoted_text(rest));
     literals_.push_back(*std::move(literal));
     end_parameter();
   } else if (rest[0] == '"') {
@@ -218,34 +277,51 @@ Result<> Lifted::take_token(std::string_view& rest) {
   return {};
 }
 
-Result<const Parameter*> Lifted::find_given(std::string_view& rest) {
+Result<Lifted::Given> Lifted::find_given(std::string_view& rest) {
   const std::string_view name = take(rest, end_of_run(rest, 1, is_digit));
   std::size_t number = 0;
-  if (!absl::SimpleAtoi({name.data() + 1, name.size() - 1}, &number) || number == 0 || number > given_.size())
-    return bad_sql("the parameter {} has no value, as \"params\" has {}", quoted_text(name), given_.size());
-  for (const Literal& literal : literals_in(given_[number - 1])) given_bytes_ += literal.text.size() + 8;
+  if (!absl::SimpleAtoi({name.data() + 1, name.size() - 1}, &number) || number == 0 ||
+      number > (given_.are_unknown ? kMostParameters : given_.values.size()))
+    return bad_sql("the parameter {} has no value, as \"params\" has {}", quoted_text(name), given_.values.size());
+  highest_parameter_ = std::max(highest_parameter_, number);
+  const Oid type = number <= given_.types.size() ? given_.types[number - 1] : 0;
+  if (given_.are_unknown) return Given{Literal{true, fmt::format("{}{}", kPlaceholder, number)}, cast_to(type)};
+  for (const Literal& literal : literals_in(given_.values[number - 1])) {
+    if (!simdjson::validate_utf8(literal.text)) return bad_sql("the parameter {} is not UTF-8", name);
+    given_bytes_ += literal.text.size() + 8;
+  }
   if (given_bytes_ > kMostGivenBytes) return bad_sql("it is too long, with its parameters written out");
-  return &given_[number - 1];
+  Given given{given_.values[number - 1], cast_to(type)};
+  // A cast would round 1.5 to an integer.
+  if (auto* const number_given = std::get_if<Literal>(&given.value); number_given != nullptr && is_exact(type)) {
+    number_given->is_text = false;
+    given.cast = "";
+  }
+  return given;
 }
 
 Result<> Lifted::take_given(std::string_view& rest) {
-  const Parameter& given = *TH_TRY(find_given(rest));
-  if (std::holds_alternative<std::monostate>(given)) {
+  const auto [value, cast] = TH_TRY(find_given(rest));
+  if (!cast.empty()) shape_ += " (";
+  if (std::holds_alternative<std::monostate>(value)) {
     shape_ += " null ";
-  } else if (const bool* const truth = std::get_if<bool>(&given)) {
+  } else if (const bool* const truth = std::get_if<bool>(&value)) {
     shape_ += *truth ? " true " : " false ";
   } else {
-    if (std::holds_alternative<std::vector<Literal>>(given)) arrays_.push_back(ends_.size());
-    std::ranges::copy(literals_in(given), std::back_inserter(literals_));
+    if (std::holds_alternative<std::vector<Literal>>(value)) arrays_.push_back(ends_.size());
+    std::ranges::copy(literals_in(value), std::back_inserter(literals_));
     end_parameter();
   }
+  if (!cast.empty()) fmt::format_to(std::back_inserter(shape_), "::{}) ", cast);
   return {};
 }
 
+// A time keeps its cast, as a date is not read like one.
 std::optional<Literal> Lifted::take_item(std::string_view& rest) {
   if (!is_given(rest)) return take_literal(rest);
-  const auto* const literal = std::get_if<Literal>(find_given(rest).value_or(nullptr));
-  return literal != nullptr ? std::optional(*literal) : std::nullopt;
+  const Given given = find_given(rest).value_or(Given());
+  const auto* const literal = std::get_if<Literal>(&given.value);
+  return literal != nullptr && !given.cast.starts_with("time") ? std::optional(*literal) : std::nullopt;
 }
 
 // If only literals and nulls follow up to the closing bracket, it takes them and that.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "query/postgres/types.h"
 
 namespace th::query {
 
@@ -18,6 +19,15 @@ struct Literal {
 // What $1 stands for: null, a boolean, a literal, or the list of `= ANY($1)`.
 using Parameter = std::variant<std::monostate, bool, Literal, std::vector<Literal>>;
 
+struct Parameters {
+  std::span<const Parameter> values;
+  std::span<const Oid> types;  // Zero, or none, leaves it to the parameter's place.
+  bool are_unknown = false;    // The statement is only described, so each becomes a placeholder.
+};
+
+// The number of the parameter that a literal is the placeholder of, or zero.
+std::uint32_t parameter_of(const Literal& literal);
+
 // A statement with its constants taken out, and its comments dropped. `a > 5 and b in (1, -2)` has the shape
 // `a > $1 and b in ( $2 )`, and its second parameter stands for two literals.
 //
@@ -28,7 +38,7 @@ class Lifted {
   static constexpr std::size_t kMostShapeBytes = 8192;
 
   // Each $1 becomes the constant that it stands for. Safe on any bytes.
-  static Result<Lifted> from(std::string_view sql, std::span<const Parameter> given = {});
+  static Result<Lifted> from(std::string_view sql, Parameters given = {});
 
   const std::string& shape() const { return shape_; }
   // The parser cuts names to 63 bytes, so it gets the shape with a stand-in for each name of that size or more.
@@ -40,12 +50,19 @@ class Lifted {
   // Parameters count from 1.
   std::span<const Literal> literals_of(std::uint32_t parameter) const;
   bool is_array(std::uint32_t parameter) const { return std::ranges::binary_search(arrays_, parameter); }
+  // Of those that were written.
+  std::size_t highest_parameter() const { return highest_parameter_; }
 
  private:
+  struct Given {
+    Parameter value;
+    std::string_view cast;
+  };
+
   Result<> take_token(std::string_view& rest);
   bool take_list(std::string_view& rest);
   Result<> take_given(std::string_view& rest);
-  Result<const Parameter*> find_given(std::string_view& rest);
+  Result<Given> find_given(std::string_view& rest);
   std::optional<Literal> take_item(std::string_view& rest);
   void end_parameter();
   Result<> add_name(std::string_view written, bool is_alias);
@@ -55,8 +72,9 @@ class Lifted {
     std::size_t size = 0;
   };
 
-  std::span<const Parameter> given_;  // Only within from().
-  std::size_t given_bytes_ = 0;       // Of all their uses.
+  Parameters given_;  // Only within from().
+  std::size_t highest_parameter_ = 0;
+  std::size_t given_bytes_ = 0;  // Of all their uses.
   std::string shape_;
   std::vector<LongName> long_names_;
   std::vector<Literal> literals_;

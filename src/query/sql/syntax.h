@@ -117,6 +117,6 @@ struct Statement {
 
 // Reads one SELECT with PostgreSQL's grammar. What a Select cannot hold is refused by name, and expressions and selects
 // are no more than 64 deep, but for those of WITH. Safe on any bytes, and from any thread.
-Result<Statement> parse(std::string_view sql, std::span<const Parameter> parameters = {});
+Result<Statement> parse(std::string_view sql, Parameters parameters = {});
 
 }  // namespace th::query

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "query/plan/block.h"
+#include "query/run/answer.h"
+
+// The names and types of a statement's columns.
+namespace th::query {
+
+Oid oid_of(Type type);
+
+// What PostgreSQL calls a column that has no alias.
+std::string postgres_name_of(const Syntax& value);
+// See Block::Output::declared. `clock` is that of a time.
+Oid declared_type_of(const Syntax& value, Clock clock);
+
+// It changes the output's term to one that overflows where the value does not fit its declared type.
+Result<Heading> heading_of(Context& context, Block::Output& output);
+
+}  // namespace th::query
