@@ -20,4 +20,5 @@ def test_the_promises_hold_while_nodes_fail(tmp_path):
             output = run.communicate()[0]
         finally:
             run.terminate()  # After a timeout. Unlike a kill, this lets it stop its nodes.
-    assert run.returncode == 0, output
+    broken = [line for line in output.splitlines() if line.startswith("BROKEN")]
+    assert run.returncode == 0, f"{(broken or output.splitlines()[-1:])[:2]}\n{output}"

@@ -1,3 +1,4 @@
+#include "base/limits.h"
 #include "cluster/testing/test_bed.h"
 
 namespace th::cluster {
@@ -30,6 +31,15 @@ TEST_F(Rewarming, ANodeIsReadyOnlyOnceItHasReadWhatCallsReadBefore) {
   bed.boot(1, 3);
   ASSERT_TRUE(becomes_ready());
   EXPECT_EQ(heat(), "much");
+}
+
+TEST_F(Rewarming, WarmingThatNeverEndsDelaysReadinessByOnePatience) {
+  bed.boot(1, 3);
+  bed.cluster(leader).on_warmth([](PartitionId) { return false; });
+  bed.cluster(leader).on_coming_partitions([](std::span<const PartitionId>) { return true; });
+  const auto is_ready = [&] { return bed.cluster(leader).ready(); };
+  EXPECT_FALSE(bed.world.run_until(is_ready, Limits().slicing_patience - 1s));
+  EXPECT_TRUE(bed.world.run_until(is_ready, 10s));
 }
 
 TEST_F(Rewarming, ADamagedFileMeansOnlyAColdStart) {

@@ -167,8 +167,10 @@ bool Steward::is_missed_nowhere() const {
 }
 
 bool Steward::has_caught_up() {
-  if (!caught_up_) caught_up_ = holds_its_groups() && is_missed_nowhere() && !loading_ && warm() && stocked_;
-  return caught_up_;
+  if (caught_up_ || !holds_its_groups() || !is_missed_nowhere() || loading_ || !stocked_) return caught_up_;
+  const Instant now = context_.env.loop.now();
+  if (!warm_by_) warm_by_ = now + context_.env.limits.slicing_patience;
+  return caught_up_ = warm() || now >= *warm_by_;
 }
 
 void Steward::follow_rebuild() {

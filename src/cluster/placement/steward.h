@@ -84,6 +84,7 @@ class Steward {
   bool warm_ = true;
   bool loading_ = false;
   bool stocked_ = true;
+  std::optional<Instant> warm_by_;  // One wait for all kinds of warming, since calls can starve each of them.
   bool caught_up_ = false;
   bool leaving_ = false;
   bool willing_ = true;
