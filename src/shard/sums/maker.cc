@@ -124,10 +124,9 @@ class FunctionPass final : EmitSink {
   // Returns the rows that are left.
   Result<std::vector<std::uint32_t>> start_from_a_base(const Job& job) {
     Totals empty(layout_);
-    if (layout_ != nullptr && layout_->cells() > 0 && !job.inputs[0].filters.empty() &&
-        TopExtract::is_wanted(rows::count_mask(block_.rows(), made_.mask->data()), block_.rows(), job.partitions,
-                              limits_)) {
-      empty.extract.emplace(*layout_);
+    if (layout_ != nullptr && layout_->cells() > 0) {
+      const std::uint32_t matched = rows::count_mask(block_.rows(), made_.mask->data());
+      empty.extract.emplace(*layout_, TopExtract::Allowed::in(matched, block_.rows(), job.partitions, limits_));
     }
     made_.steps.assign(((block_.rows() - 1) >> made_.shift) + 1, empty);
     const auto base = std::ranges::find_if(
@@ -168,9 +167,8 @@ class FunctionPass final : EmitSink {
     TH_ENSURE(step_ != made_.steps.end(), "a function emits only for the rows that it was given");
     TH_TRY(cells_.add(emitted));
     if (cells_.size() > Cells::kMostStored) return fail(Code::budget, "keys", "the tallies are too large");
-    if (step_->tops) TH_TRY(step_->tops->add(emitted, 1, &known_slots_));
-    if (step_->extract) step_->extract->add(emitted);
-    return {};
+    if (!step_->tops) return {};
+    return step_->tops->add(emitted, 1, &known_slots_, step_->extract ? &*step_->extract : nullptr);
   }
   bool takes_pairs() const override { return true; }
 

@@ -9,8 +9,6 @@ namespace th::sums {
 
 // About half of Scheduler::kLongTask.
 inline constexpr std::uint64_t kDearRows = 2'000'000;
-// The reason of the error for a top whose open buckets would take more rows than that.
-inline constexpr const char* kTooManyToOpen = "too_many_to_open";
 
 // One try at one order: plans each partition's window, reads its records and edges, and adds them up. It keeps nothing
 // for other orders. One thread.

@@ -125,7 +125,7 @@ void append_exactly(std::span<const std::int64_t> values, Extremes range, Bytes&
 
 }  // namespace
 
-Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known) {
+Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known, TopExtract* extract) {
   if (known != nullptr && std::exchange(known->edition, emitted.texts.edition()) != emitted.texts.edition())
     known->by_code.clear();
   if (known != nullptr) known->by_code.resize(layout_->tops().size());
@@ -134,8 +134,10 @@ Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known) {
     TH_ENSURE(
         top.tally < emitted.keys.size() && std::size_t{top.first_measure} + top.measures <= emitted.measures.size(),
         "a list of watched keys is of the function that runs");
-    place(top, emitted, known != nullptr ? &known->by_code[number++] : nullptr, slots);
+    place(top, emitted, known != nullptr ? &known->by_code[number] : nullptr, slots);
     if (!(sign > 0 ? add_top<1> : add_top<-1>)(top, emitted, slots, cells_.data())) return beyond_64_bits();
+    if (extract != nullptr) extract->add(number, emitted, std::span(slots).first(emitted.keys[top.tally].size()));
+    ++number;
   }
   return {};
 }

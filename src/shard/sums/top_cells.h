@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sandbox/columns.h"
-#include "shard/sums/top_layout.h"
+#include "shard/sums/top_extract.h"
 
 namespace th::sums {
 
@@ -22,8 +22,8 @@ class TopCells {
   // The layout outlives it.
   explicit TopCells(const TopLayout& layout) : layout_(&layout), cells_(layout.cells()) {}
 
-  // Takes the layout's tallies, and ignores the others.
-  Result<> add(const Emitted& emitted, int sign, KnownSlots* known = nullptr);
+  // Takes the layout's tallies, and ignores the others. The extract gets them too.
+  Result<> add(const Emitted& emitted, int sign, KnownSlots* known = nullptr, TopExtract* extract = nullptr);
   Result<> add(const TopCells& other);
   // The record is untrusted, and anything may follow it.
   Result<> add(std::string_view record, int sign);

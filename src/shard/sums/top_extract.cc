@@ -9,11 +9,14 @@ namespace {
 
 using Top = TopLayout::Top;
 
-// It takes about 8 bytes an entry, so a filter of this share adds half a byte a row.
-constexpr std::uint32_t kLeastRowsOfAnEntry = 16;
-// Buckets fail below about 100,000 entries. Without an extract, a partition then scans at most four times as many rows.
-constexpr std::uint32_t kRowsOfAnEntryForEachPartition = 4;
-constexpr std::size_t kMostBytes = 1_MiB;  // Of a block, before its values are packed.
+// It takes about 8 bytes an entry, so this share adds two thirds of a byte a row.
+constexpr std::uint32_t kLeastRowsOfAnEntry = 12;
+// Buckets fail below about 100,000 entries. Without an extract, a partition then scans at most three times as many
+// rows.
+constexpr std::uint32_t kRowsOfAnEntryForEachPartition = 3;
+// Under a filter this much rarer, even long windows may have too few keys with a positive sum.
+constexpr std::uint32_t kRarerToKeepWatched = 8;
+constexpr std::int64_t kMostKeyBytes = 1_MiB;  // Of a block.
 
 auto bad_extract() { return fail(Code::corrupt, "bad_record", "the extract of a top is damaged"); }
 
@@ -27,67 +30,89 @@ bool fits(const Top& top, const abi::TallyView& entries) {
 
 }  // namespace
 
-bool TopExtract::is_wanted(std::uint64_t matched_rows, std::uint64_t block_rows, std::uint32_t partitions,
-                           const Limits& limits) {
+TopExtract::Allowed TopExtract::Allowed::in(std::uint64_t matched_rows, std::uint64_t block_rows,
+                                            std::uint32_t partitions, const Limits& limits) {
   const std::uint64_t rows_of_an_entry = std::max(kLeastRowsOfAnEntry, kRowsOfAnEntryForEachPartition * partitions);
   // A small `block_rows` lets every filter pass, so that tests get there.
   const std::uint64_t shrinking = std::max(Limits().block_rows / limits.block_rows, 1U);
-  return matched_rows * rows_of_an_entry <= block_rows * shrinking;
+  return {block_rows * shrinking / rows_of_an_entry,
+          matched_rows * rows_of_an_entry * kRarerToKeepWatched <= block_rows};
 }
 
-// False for an entry that goes on from the last batch, or that has two scores: a bucket counts those apart.
-bool TopExtract::add(const Top& top, const Emitted& emitted, Entries& entries) {
-  const std::span<const std::int64_t> keys = emitted.keys[top.tally];
-  const std::span<const std::uint16_t> scored = emitted.measures[top.first_measure].entries;
-  if (!emitted.repeated.empty() && emitted.repeated[top.tally] != 0) return false;
-  if (std::ranges::adjacent_find(scored, std::greater_equal()) != scored.end()) return false;
+TopExtract::TopExtract(const TopLayout& layout, Allowed allowed)
+    : layout_(&layout),
+      tops_(layout.tops().size()),
+      keeps_watched_(allowed.keeps_watched),
+      room_(std::make_shared<Room>(static_cast<std::int64_t>(allowed.entries * tops_.size()), kMostKeyBytes)) {}
 
-  const std::size_t text_bytes = entries.key_bytes.size();
+void TopExtract::append_keys(const Top& top, const Emitted& emitted, std::span<const std::uint16_t> chosen,
+                             Entries& entries) {
   if (top.list.keys().header.key_kind == abi::KeyKind::integer) {
-    entries.keys.insert(entries.keys.end(), keys.begin(), keys.end());
-  } else {
-    for_each_text(emitted, top.tally, [&](std::string_view key) {
-      entries.keys.push_back(std::ssize(key));
-      entries.key_bytes += key;
-    });
+    for (const std::uint16_t entry : chosen) entries.keys.push_back(emitted.keys[top.tally][entry]);
+    return;
   }
-  size_bytes_ += entries.key_bytes.size() - text_bytes + keys.size_bytes() * (1 + top.measures);
-  if (size_bytes_ > kMostBytes) return false;
+  std::size_t entry = 0;
+  for_each_text(emitted, top.tally, [&](std::string_view key) {
+    if (chosen.empty() || entry++ != chosen.front()) return;
+    chosen = chosen.subspan(1);
+    entries.keys.push_back(std::ssize(key));
+    entries.key_bytes += key;
+    room_->key_bytes -= std::ssize(key);
+  });
+}
+
+void TopExtract::add(std::size_t number, const Emitted& emitted, std::span<const std::uint32_t> slots) {
+  if (has_given_up()) return;
+  const Top& top = layout_->tops()[number];
+  const std::span<const std::uint16_t> scored = emitted.measures[top.first_measure].entries;
+  // A bucket counts an entry twice that goes on from the last batch, or that has two scores.
+  if (!emitted.repeated.empty() && emitted.repeated[top.tally] != 0) return give_up();
+  if (std::ranges::adjacent_find(scored, std::greater_equal()) != scored.end()) return give_up();
+
+  std::array<std::uint16_t, Emitted::kMostRows + 1> chosen;
+  std::array<std::uint16_t, Emitted::kMostRows> places;  // By entry.
+  std::uint16_t count = 0;
+  const std::uint32_t least_slot = keeps_watched_ ? 0 : top.list.size();
+  for (std::size_t entry = 0; entry < slots.size(); ++entry) {
+    chosen[places[entry] = count] = static_cast<std::uint16_t>(entry);
+    count += slots[entry] >= least_slot ? 1 : 0;
+  }
+  if ((room_->entries -= count) < 0) return;
+  Entries& entries = tops_[number];
+  append_keys(top, emitted, std::span(chosen).first(count), entries);
   const std::size_t first = entries.values.size();
-  entries.values.resize(first + keys.size() * top.measures);
+  // The entries that are left out add zero to the next, or to a spare one.
+  entries.values.resize(first + (count + std::size_t{1}) * top.measures);
   bool overflows = false;
   for (std::uint32_t measure = 0; measure < top.measures; ++measure) {
-    const EmittedValues& values = emitted.measures[top.first_measure + measure];
-    for (std::size_t at = 0; at < values.values.size(); ++at) {
-      std::int64_t& sum = entries.values[first + std::size_t{values.entries[at]} * top.measures + measure];
-      overflows |= __builtin_add_overflow(sum, values.values[at], &sum);
+    const auto& [values, of, indexes] = emitted.measures[top.first_measure + measure];
+    for (std::size_t at = 0; at < values.size(); ++at) {
+      std::int64_t& sum = entries.values[first + std::size_t{places[of[at]]} * top.measures + measure];
+      overflows |= __builtin_add_overflow(sum, values[at] * (slots[of[at]] >= least_slot ? 1 : 0), &sum);
     }
   }
-  return !overflows;
-}
-
-void TopExtract::add(const Emitted& emitted) {
-  for (std::size_t top = 0; top < tops_.size(); ++top) {
-    if (!add(layout_->tops()[top], emitted, tops_[top])) tops_.clear();
-  }
+  entries.values.resize(entries.values.size() - top.measures);
+  if (overflows) give_up();
 }
 
 void TopExtract::add(const TopExtract* more) {
-  if (more == nullptr || more->tops_.empty() || (size_bytes_ += more->size_bytes_) > kMostBytes) tops_.clear();
-  for (std::size_t top = 0; top < tops_.size(); ++top) {
+  if (more == nullptr || more->has_given_up()) give_up();
+  for (std::size_t top = 0; top < tops_.size() && !has_given_up(); ++top) {
     const auto& [keys, key_bytes, values] = more->tops_[top];
     tops_[top].keys.insert(tops_[top].keys.end(), keys.begin(), keys.end());
     tops_[top].key_bytes += key_bytes;
     tops_[top].values.insert(tops_[top].values.end(), values.begin(), values.end());
+    *room_ = {room_->entries - std::ssize(keys), room_->key_bytes - std::ssize(key_bytes)};
+    keeps_watched_ &= more->keeps_watched_;
   }
 }
 
 // A partial with two tallies for each top: its entries, and as keys alone where those of each step end.
 Bytes TopExtract::write(std::span<const TopExtract* const> steps) {
-  TopExtract all(*steps[0]->layout_);
+  TopExtract all(*steps[0]->layout_, {});
   for (const TopExtract* step : steps) all.add(step);
   Bytes bytes;
-  if (all.tops_.empty()) return bytes;
+  if (all.has_given_up()) return bytes;
   TallyWriter out(2 * all.tops_.size(), {&bytes});
   for (std::size_t number = 0; number < all.tops_.size(); ++number) {
     const Top& top = all.layout_->tops()[number];
@@ -96,7 +121,8 @@ Bytes TopExtract::write(std::span<const TopExtract* const> steps) {
     const std::size_t count = entries.keys.size();
     if (kind == abi::KeyKind::bytes) std::partial_sum(entries.keys.begin(), entries.keys.end(), entries.keys.begin());
     out.tally(
-        {.key_kind = kind}, top.measures, count, [&](std::size_t at) { return entries.keys[at]; }, entries.key_bytes);
+        {.key_kind = kind, .keep = all.keeps_watched_ ? abi::kKeepAll : 0}, top.measures, count,
+        [&](std::size_t at) { return entries.keys[at]; }, entries.key_bytes);
     for (std::uint32_t measure = 0; measure < top.measures; ++measure)
       out.column(abi::Merge::sum, count, [&](std::size_t at) { return entries.values[at * top.measures + measure]; });
     std::vector<std::int64_t> ends;
@@ -107,7 +133,7 @@ Bytes TopExtract::write(std::span<const TopExtract* const> steps) {
   return bytes;
 }
 
-Result<> TopExtract::read(const TopLayout& layout, std::string_view bytes, rows::Run steps, Use use) {
+Result<bool> TopExtract::read(const TopLayout& layout, std::string_view bytes, rows::Run steps, Use use) {
   const auto tallies = abi::PartialReader::read(bytes);
   if (!tallies || tallies->size() != 2 * layout.tops().size() || steps.begin >= steps.end) return bad_extract();
   for (std::size_t top = 0; top < layout.tops().size(); ++top) {
@@ -119,7 +145,7 @@ Result<> TopExtract::read(const TopLayout& layout, std::string_view bytes, rows:
     if (begin > end || end > entries.size()) return bad_extract();
     TH_TRY(use(top, entries, {static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(end)}));
   }
-  return {};
+  return tallies->empty() || tallies->front().header.keep == abi::kKeepAll;
 }
 
 }  // namespace th::sums

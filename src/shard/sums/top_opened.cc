@@ -1,7 +1,5 @@
 #include "shard/sums/top_opened.h"
 
-#include "shard/sums/top_cells.h"
-
 namespace th::sums {
 namespace {
 
@@ -64,23 +62,43 @@ Result<> OpenedKeys::add(const abi::TallyView& entries, rows::Run rows, int sign
   return fits ? Result<>() : beyond_64_bits();
 }
 
-Result<> OpenedKeys::add_watched(std::span<const std::int64_t> cells) {
+Result<> OpenedKeys::add_watched(std::span<const TopCells> groups, std::int64_t least, const OpenBuckets* open) {
   const abi::TallyView& watched = top_->list.keys();
-  for (std::uint32_t slot = 0; slot < watched.size(); ++slot) {
-    if (cells[top_->first_cell + slot] <= 0) continue;
-    const std::uint32_t known = keys_.size();
-    const std::uint32_t number = keys_.kind() == abi::KeyKind::bytes ? keys_.insert(watched.bytes_key(slot))
-                                                                     : keys_.insert(watched.keys.narrow(slot));
-    std::int64_t* const sums = sums_of(number);
+  // By slot: the cells in which it has some sum.
+  std::vector<const std::int64_t*> holders(watched.size());
+  bool has_two = false;
+  for (const TopCells& group : groups) {
     for (std::uint32_t measure = 0; measure < top_->measures; ++measure) {
-      const std::int64_t sum = cells[top_->cell_of(measure) + slot];
-      if (number < known && sums[measure] != sum)
-        return fail(Code::failed, "function_trapped", "a top has two sums for one key");
-      sums[measure] = sum;
+      const std::int64_t* const cells = group.cells().data();
+      for (std::uint32_t slot = 0; slot < holders.size(); ++slot) {
+        const bool holds = cells[top_->cell_of(measure) + slot] != 0;
+        has_two |= holds && holders[slot] != nullptr && holders[slot] != cells;
+        holders[slot] = holds ? cells : holders[slot];
+      }
     }
-    if (number == known) sums[top_->measures] = 1;
+  }
+  if (has_two) return fail(Code::failed, "function_trapped", "a top has two sums for one key");
+  const auto take = [&](std::uint32_t slot, std::uint32_t number) {
+    std::int64_t* const sums = sums_of(number);
+    for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
+      sums[measure] = holders[slot] != nullptr ? holders[slot][top_->cell_of(measure) + slot] : 0;
+    if (holders[slot] != nullptr || !counts_watched_) sums[top_->measures] = holders[slot] != nullptr ? 1 : 0;
+  };
+  const KeySet::Matches met = keys_.find(watched);
+  for (std::size_t at = 0; at < met.rows.size(); ++at) take(met.rows[at], met.numbers[at]);
+  for (std::uint32_t slot = 0; slot < holders.size(); ++slot) {
+    if (holders[slot] == nullptr || holders[slot][top_->first_cell + slot] < least) continue;
+    if (open != nullptr && !open->has(id_of(watched, slot))) continue;
+    take(slot, keys_.kind() == abi::KeyKind::bytes ? keys_.insert(watched.bytes_key(slot))
+                                                   : keys_.insert(watched.keys.narrow(slot)));
   }
   return {};
+}
+
+std::size_t OpenedKeys::positive_keys() const {
+  std::size_t count = 0;
+  for (std::size_t at = 0; at < sums_.size(); at += width()) count += sums_[at] > 0 ? 1 : 0;
+  return count;
 }
 
 void OpenedKeys::write(TallyWriter& out, const abi::TallyHeader& header, Which which) const {

@@ -3,7 +3,7 @@
 #include "partial/key_set.h"
 #include "rows/column/packed.h"
 #include "sandbox/columns.h"
-#include "shard/sums/top_layout.h"
+#include "shard/sums/top_cells.h"
 
 namespace th::sums {
 
@@ -24,9 +24,14 @@ class OpenedKeys {
   Result<> add(const Emitted& emitted, int sign, const OpenBuckets& open);
   // Some rows of an extract.
   Result<> add(const abi::TallyView& entries, rows::Run rows, int sign, const OpenBuckets& open);
-  // Takes the watched keys whose score in these TopCells is positive, which shows that they have rows. It fails if it
-  // has such a key with other sums.
-  Result<> add_watched(std::span<const std::int64_t> cells);
+  // Says that an extract has left out the watched keys, so their entries are no longer counted.
+  void lack_watched() { counts_watched_ = false; }
+  // Comes once, after all of those. Gives the watched keys their sums in these cells, and takes in the others of them
+  // that have a sum, at least this score and an open bucket. `open` may be null. It fails if two groups have one key.
+  Result<> add_watched(std::span<const TopCells> groups, std::int64_t least, const OpenBuckets* open);
+  // Whether it has every key with rows that add_watched() was to take, even if all its sums are zero.
+  bool counts_watched() const { return counts_watched_; }
+  std::size_t positive_keys() const;
 
   Footprint footprint() const { return {keys_.size(), keys_.key_bytes() + std::span(sums_).size_bytes()}; }
   // Writes the keys that have rows. Of those, `best` takes only the header's `keep`.
@@ -41,6 +46,7 @@ class OpenedKeys {
   const TopLayout::Top* top_;
   KeySet keys_;
   std::vector<std::int64_t> sums_;  // For each key, its measures and the count of its entries.
+  bool counts_watched_ = true;
 };
 
 }  // namespace th::sums

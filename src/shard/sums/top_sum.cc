@@ -74,12 +74,14 @@ Result<TopSum::Outcome> TopSum::open(const Top& top) const {
   const bool is_alone = setup_.shards.size() == setup_.job.partitions;
   const disclosure::Opening* const asked = opening_of(focus_, top.tally);
   Outcome outcome{OpenedKeys(top), {}, is_alone ? Reply::winners : Reply::sketch};
-  const std::int64_t floor = is_alone ? own_bar(top) : asked != nullptr && top.is_local ? asked->floor : INT64_MAX;
+  const std::int64_t bar = is_alone || top.is_local ? own_bar(top) : 0;
+  const std::int64_t floor = is_alone ? bar : asked != nullptr && top.is_local ? asked->floor : INT64_MAX;
   if (focus_.wants_tallies || floor <= 0) {
     TH_PROBE("sums.top_opened_wholly");
     outcome.open = {{0, {1}}};
     outcome.reply = is_alone || top.is_local ? Reply::winners : Reply::all_keys;
   } else if (is_alone || top.is_local) {
+    outcome.least = std::max<std::int64_t>(bar, 1);
     for (const TopCells& group : groups_of(top)) outcome.open.push_back(reaching(top, group, floor));
   } else if (asked != nullptr) {
     outcome.open = {{asked->bucket_bits, TH_TRY(open_buckets(*asked, asked->bucket_bits))}};
@@ -119,10 +121,13 @@ Result<> TopSum::add_opened(const Emitted& emitted, int sign, std::size_t shard)
 }
 
 Result<> TopSum::add_opened(std::string_view extract, rows::Run steps, int sign, std::size_t shard) {
-  TH_TRY(TopExtract::read(layout_, extract, steps, [&](std::size_t top, const abi::TallyView& entries, rows::Run rows) {
+  const auto add = [&](std::size_t top, const abi::TallyView& entries, rows::Run rows) {
     const OpenBuckets& open = outcomes_[top].open_in(group_of(shard));
     return open.by_bucket.empty() ? Result<>() : outcomes_[top].opened.add(entries, rows, sign, open);
-  }));
+  };
+  if (!TH_TRY(TopExtract::read(layout_, extract, steps, add))) {
+    for (Outcome& outcome : outcomes_) outcome.opened.lack_watched();
+  }
   return check_size();
 }
 
@@ -144,7 +149,11 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
             "a list of watched keys is of a top that the job asks for");
 
   if (outcome.reply != Reply::sketch || top.is_local) {
-    for (const TopCells& group : groups) TH_TRY(outcome.opened.add_watched(group.cells()));
+    TH_TRY(outcome.opened.add_watched(groups, outcome.least, nullptr));
+    if (outcome.least <= 0 && !outcome.opened.counts_watched() &&
+        (outcome.reply == Reply::all_keys || outcome.opened.positive_keys() < tally.header.keep)) {
+      return fail(Code::budget, kTooManyToOpen, "only the rows show which watched keys with a sum of zero have some");
+    }
     outcome.opened.write(out, tally.header, outcome.reply == Reply::all_keys ? all : best);
   } else {
     write_all(out, tally);
@@ -163,6 +172,7 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
   sketch.shift = append_floating(buckets_of(top, groups[0]), sketch.buckets);
   if (names_keys()) sketch.keys = top.list.encoded_keys();
   if (outcome.open[0].by_bucket.empty()) return {};
+  TH_TRY(outcome.opened.add_watched(groups, outcome.least, outcome.open.data()));
   TallyWriter opened(1, {&sketch.opened});
   outcome.opened.write(opened, {.key_kind = tally.header.key_kind}, all);
   return {};

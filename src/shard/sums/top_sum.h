@@ -7,6 +7,9 @@
 
 namespace th::sums {
 
+// The reason of the error for a top whose open buckets are better found by a scan.
+inline constexpr const char* kTooManyToOpen = "too_many_to_open";
+
 // The tops of one order, from records and rows to its reply. One thread at a time.
 //
 // The reader first adds the window's records and edges. If open() then finds buckets in doubt, it gives the window once
@@ -43,6 +46,7 @@ class TopSum {
     OpenedKeys opened;
     std::vector<OpenBuckets> open;  // For each group of a local top, and else one for all.
     Reply reply = Reply::sketch;
+    std::int64_t least = INT64_MIN;  // No watched key with a lower score is in the reply's tally.
 
     const OpenBuckets& open_in(std::size_t group) const { return open[open.size() == 1 ? 0 : group]; }
   };

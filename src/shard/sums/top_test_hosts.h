@@ -136,9 +136,10 @@ struct TopHost {
 
   Result<> add_extract(const TopFunction& function, TopSum& sum, std::size_t shard) const {
     const Cut cut(partitions[shard]);
-    std::vector<TopExtract> steps(3, TopExtract(*layout));
+    std::vector<TopExtract> steps(3, TopExtract(*layout, {.keeps_watched = cut.stored.size() % 3 == 0}));
     for (std::size_t step = 0; const Rows rows : {cut.before, cut.dead, cut.stored}) {
-      TH_TRY(function.emit(rows, [&](const Emitted& emitted) { return steps[step].add(emitted), Result<>(); }));
+      const auto add = [&](const Emitted& emitted) { return TopCells(*layout).add(emitted, 1, nullptr, &steps[step]); };
+      TH_TRY(function.emit(rows, add));
       ++step;
     }
     const Bytes extract = TopExtract::write(std::array<const TopExtract*, 3>{steps.data(), &steps[1], &steps[2]});
