@@ -81,6 +81,7 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 #include "base/check.h"
+#include "partial/column_loops.h"
 
 namespace th {
 namespace {
@@ -89,7 +90,34 @@ HWY_EXPORT(add_ints);
 HWY_EXPORT(round_down);
 HWY_EXPORT(add_rounded);
 
+template <class Stored>
+void append_as(std::span<const std::int64_t> values, Bytes& out) {
+  out.push_back(sizeof(Stored));
+  out.resize(out.size() + values.size() * sizeof(Stored));
+  char* next = out.data() + out.size() - values.size() * sizeof(Stored);
+  for (const std::int64_t value : values) {
+    std::memcpy(next, &value, sizeof(Stored));  // The low bytes come first.
+    next += sizeof(Stored);
+  }
+}
+
 }  // namespace
+
+void append_run(std::span<const std::int64_t> values, Bytes& out) {
+  const Extremes range = values.empty() ? Extremes() : extremes_of(values);
+  const std::int64_t most = std::max(range.highest, ~range.lowest);
+  if (most > INT32_MAX) return append_as<std::int64_t>(values, out);
+  if (most > INT16_MAX) return append_as<std::int32_t>(values, out);
+  most > INT8_MAX ? append_as<std::int16_t>(values, out) : append_as<std::int8_t>(values, out);
+}
+
+std::optional<abi::Ints> take_run(std::string_view& bytes, std::size_t count) {
+  const auto width = static_cast<std::uint8_t>(bytes.empty() ? 0 : bytes.front());
+  if (!std::has_single_bit(width) || width > sizeof(std::int64_t) || bytes.size() <= count * width) return std::nullopt;
+  const abi::Ints values(width, bytes.substr(1, count * width));
+  bytes.remove_prefix(1 + count * width);
+  return values;
+}
 
 bool add_exactly(const abi::Ints& values, int sign, std::span<std::int64_t> cells) {
   TH_CHECK(values.size() == cells.size() && values.width() <= sizeof cells[0]);

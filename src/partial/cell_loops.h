@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -13,6 +14,10 @@ namespace th {
 // `sign` is 1 or -1. There is a value for each cell, of at most 8 bytes.
 bool add_exactly(const abi::Ints& values, int sign, std::span<std::int64_t> cells);
 bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> cells);
+
+// A *run* is a byte with the width of its values, and then those. The second takes one from untrusted bytes.
+void append_run(std::span<const std::int64_t> values, Bytes& out);
+std::optional<abi::Ints> take_run(std::string_view& bytes, std::size_t count);
 
 // A *floating byte* has four bits of exponent and four of mantissa. With a shift that a whole list shares, it stands
 // for a range of values that is at most a sixteenth wide, or 2^-18 of the list's largest.

@@ -64,6 +64,8 @@ class FlatColumn {
   void add_each(CellOf cell_of, std::span<const std::int64_t> values);
   template <class Beats>
   void add_records(const Groups& groups, std::span<const std::int64_t> values);
+  template <int kSign>
+  void add_sums(std::span<const std::uint32_t> cells, const abi::Ints& values);
   void add_wide(std::size_t cell, Int128 value);
   void carry(std::size_t cell, std::int64_t value);
 

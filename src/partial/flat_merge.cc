@@ -1,6 +1,7 @@
 // Adds encoded tallies to a FlatTally, takes them away, and writes some of its keys.
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "partial/flat_tally.h"
@@ -14,31 +15,39 @@ void FlatColumn::add_wide(std::size_t cell, Int128 value) {
   if (cell < carries_.size()) carries_[cell] = sum.carry;
 }
 
-void FlatColumn::add_stored(std::span<const std::uint32_t> cells, const abi::Ints& values) {
-  TH_CHECK(cells.size() == values.size());
-  values.visit([&, lows = lows_.data()](auto value) {
-    for (std::size_t i = 0; merge_ == abi::Merge::sum && i < cells.size(); ++i) {
+template <int kSign>
+void FlatColumn::add_sums(std::span<const std::uint32_t> cells, const abi::Ints& values) {
+  values.visit([this, cells, lows = lows_.data()](auto value) {
+    for (std::size_t i = 0; i < cells.size(); ++i) {
       std::int64_t sum = 0;
-      __builtin_add_overflow(lows[cells[i]], value(i), &sum) ? add_wide(cells[i], value(i))
-                                                             : void(lows[cells[i]] = sum);
+      const bool overflows = kSign > 0 ? __builtin_add_overflow(lows[cells[i]], value(i), &sum)
+                                       : __builtin_sub_overflow(lows[cells[i]], value(i), &sum);
+      overflows ? add_wide(cells[i], kSign * Int128{value(i)}) : void(lows[cells[i]] = sum);
     }
   });
-  for (std::size_t i = 0; merge_ != abi::Merge::sum && i < cells.size(); ++i) {
+}
+
+void FlatColumn::add_stored(std::span<const std::uint32_t> cells, const abi::Ints& values) {
+  TH_CHECK(cells.size() == values.size());
+  if (merge_ == abi::Merge::sum) return add_sums<1>(cells, values);
+  for (std::size_t i = 0; i < cells.size(); ++i) {
     if (const abi::Wide value = values.wide(i); value.carry == 0) add(cells[i], {&value.low, 1});
   }
 }
 
 bool FlatColumn::subtract_stored(std::span<const std::uint32_t> cells, const abi::Ints& values) {
   TH_CHECK(cells.size() == values.size());
+  if (merge_ == abi::Merge::sum) return add_sums<-1>(cells, values), true;
   for (std::size_t i = 0; i < cells.size(); ++i) {
-    const abi::Wide value = values.wide(i);
-    if (merge_ == abi::Merge::sum) {
-      add_wide(cells[i], -value.value());
-    } else if (value.carry == 0 && value == (*this)[cells[i]]) {
-      return false;
-    }
+    if (const abi::Wide value = values.wide(i); value.carry == 0 && value == (*this)[cells[i]]) return false;
   }
   return true;
+}
+
+void FlatTally::add_stored(std::size_t measure, std::span<const std::uint32_t> numbers, const abi::Ints& values,
+                           int sign) {
+  FlatColumn& cells = measures_[measure].cells;
+  sign > 0 ? cells.add_stored(numbers, values) : void(cells.subtract_stored(numbers, values));
 }
 
 std::span<const std::uint32_t> FlatTally::locate(const abi::TallyView& tally) {
@@ -79,14 +88,17 @@ bool FlatTally::subtract_located(const abi::TallyView& tally) {
 }
 
 void FlatTally::write(TallyWriter& out, std::span<const std::uint32_t> numbers, std::size_t further_columns) const {
-  const abi::TallyHeader header{.key_kind = keys_.kind(), .keep = 0};
-  const std::size_t columns = measures_.size() + further_columns;
+  write(out, {.key_kind = keys_.kind(), .keep = 0}, numbers, measures_.size() + further_columns);
+}
+
+void FlatTally::write(TallyWriter& out, const abi::TallyHeader& header, std::span<const std::uint32_t> numbers,
+                      std::size_t columns) const {
   if (scalar_) {
     out.tally(header, columns, 1, [](std::size_t /*row*/) { return std::int64_t{0}; }, {});
   } else {
     numbers.size() == size() ? keys_.write(out, header, columns) : keys_.write(out, header, columns, numbers);
   }
-  for (const Measure& measure : measures_) {
+  for (const Measure& measure : measures_ | std::views::take(columns)) {
     if (measure.pairs) {
       write_sparse(out, measure, numbers);
     } else if (measure.cells.merge() == abi::Merge::sum && !measure.cells.has_carries()) {

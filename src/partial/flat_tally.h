@@ -38,6 +38,8 @@ class FlatTally {
   std::span<const std::uint32_t> locate(const abi::TallyView& tally);
   void add_located(const abi::TallyView& tally);
   bool subtract_located(const abi::TallyView& tally);
+  // Or this, for a dense sum and for numbers that locate() has returned at any time. `sign` is 1 or -1.
+  void add_stored(std::size_t measure, std::span<const std::uint32_t> numbers, const abi::Ints& values, int sign);
 
   // Between batches. It takes the key in if it is new.
   template <class Key>
@@ -66,6 +68,9 @@ class FlatTally {
   void write(TallyWriter& out, const abi::TallyHeader& header) const;
   // With these keys alone, which ascend, and without a name or a ranking. The caller writes the further columns.
   void write(TallyWriter& out, std::span<const std::uint32_t> numbers, std::size_t further_columns) const;
+  // The same under a header, and with only its first columns.
+  void write(TallyWriter& out, const abi::TallyHeader& header, std::span<const std::uint32_t> numbers,
+             std::size_t columns) const;
 
   struct Cell {
     std::int64_t value = 0;

@@ -14,10 +14,11 @@ constexpr std::uint64_t kUnleasedBytes = 1_MiB;
 // Each may make a cell of a sparse measure. These take about as much.
 constexpr std::size_t kMostUncheckedIndexes = 16384;
 
-constexpr auto kOnes = [] {
-  std::array<std::int64_t, Emitted::kMostRows> ones{};
-  ones.fill(1);
-  return ones;
+template <std::int64_t kValue>
+constexpr auto kAll = [] {
+  std::array<std::int64_t, Emitted::kMostRows> all{};
+  all.fill(kValue);
+  return all;
 }();
 constexpr auto kEachEntry = [] {
   std::array<std::uint16_t, Emitted::kMostRows> entries{};
@@ -32,9 +33,9 @@ abi::TallyLayout with_count(abi::TallyLayout layout) {
 
 }  // namespace
 
-void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated) {
-  tally.add(measure, std::span(kOnes).first(entries - repeated), std::span(kEachEntry).first(entries).subspan(repeated),
-            {});
+void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated, int sign) {
+  tally.add(measure, std::span(sign > 0 ? kAll<1> : kAll<-1>).first(entries - repeated),
+            std::span(kEachEntry).first(entries).subspan(repeated), {});
 }
 
 void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts) {

@@ -12,7 +12,7 @@ void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const Emit
 bool enter_pairs(FlatTally& tally, const Emitted& emitted, std::size_t position);
 
 // Counts the batch's entries in a measure of the tally, but for the first few, which the last batch had too.
-void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated);
+void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, std::size_t repeated, int sign = 1);
 
 // That of a tally in a partial, under a plan's rank.
 inline abi::TallyHeader header_of(const abi::TallyLayout& layout, abi::Rank rank) {

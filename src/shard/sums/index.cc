@@ -27,7 +27,9 @@ struct StoredIndex {
 bool is_plausible(const SeriesPlace& place, const StoredNode& node) {
   const auto is_width = [](std::uint8_t width) { return std::has_single_bit(width) && width <= sizeof(abi::Wide); };
   return is_width(place.sum_width) && is_width(place.peak_width) && place.step_shift < 32 && place.members > 0 &&
-         (node.level == Index::Level::block || place.members == node.members.size());
+         (node.level == Index::Level::stretch || !place.is_large) &&
+         (node.level == Index::Level::block ||
+          place.members == ((node.members.size() - 1) >> (place.is_large ? place.step_shift : 0)) + 1);
 }
 
 }  // namespace

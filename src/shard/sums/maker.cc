@@ -9,6 +9,7 @@
 #include "base/memory_account.h"
 #include "base/planted.h"
 #include "shard/run/block_rows.h"
+#include "shard/sums/large_maker.h"
 
 namespace th::sums {
 namespace {
@@ -32,6 +33,10 @@ std::uint64_t seed_of(std::uint64_t family, std::uint64_t node) { return rows::m
 // Whether the same rows would meet it again.
 bool is_lasting(const Error& error) {
   return (error.code == Code::budget || error.code == Code::failed) && error.reason != kNoMemory;
+}
+
+std::size_t most_cells(const Limits& limits, const Recipe& recipe) {
+  return LargeSums::suits(recipe.stage(), recipe.layout) ? LargeSums::most_usual_cells(limits) : Cells::kMostStored;
 }
 
 bool is_subset(const Mask& part, const Mask& whole) {
@@ -82,7 +87,11 @@ std::vector<std::vector<Recipe>> by_function(std::span<const Recipe> recipes) {
 class FunctionPass final : EmitSink {
  public:
   FunctionPass(const Limits& limits, BlockRows& block, const Recipe& any)
-      : limits_(limits), block_(block), layout_(any.layout), cells_(cells_for(any.stage(), any.layout)) {}
+      : limits_(limits),
+        block_(block),
+        layout_(any.layout),
+        most_cells_(most_cells(limits, any)),
+        cells_(cells_for(any.stage(), any.layout)) {}
 
   // Returns the shift of its steps.
   Result<std::uint8_t> make(const Recipe& recipe, const Mask& mask, std::uint64_t seed, SeriesWriter& writer) {
@@ -166,7 +175,7 @@ class FunctionPass final : EmitSink {
   Result<> add(const Emitted& emitted) override {
     TH_ENSURE(step_ != made_.steps.end(), "a function emits only for the rows that it was given");
     TH_TRY(cells_.add(emitted));
-    if (cells_.size() > Cells::kMostStored) return fail(Code::budget, "keys", "the tallies are too large");
+    if (cells_.size() > most_cells_) return fail(Code::budget, "keys", "the tallies are too large");
     if (!step_->tops) return {};
     return step_->tops->add(emitted, 1, &known_slots_, step_->extract ? &*step_->extract : nullptr);
   }
@@ -175,6 +184,7 @@ class FunctionPass final : EmitSink {
   const Limits& limits_;
   BlockRows& block_;
   const TopLayout* const layout_;
+  const std::size_t most_cells_;
   Cells cells_;
   KnownSlots known_slots_;
   std::list<Steps> bases_;  // The widest first.
@@ -182,7 +192,25 @@ class FunctionPass final : EmitSink {
   std::vector<Totals>::iterator step_;
 };
 
-Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, rows::OpenFiles& files, SeriesWriter& writer) {
+const Series* replaced_series(const Above& node, const Recipe& recipe) {
+  const Series* const old = node.replaced != nullptr ? node.replaced->usable(recipe.id) : nullptr;
+  return old != nullptr && !old->place.is_large ? old : nullptr;
+}
+
+Result<std::uint8_t> add_large(const Limits& limits, const Above& stretch, const Recipe& recipe, SeriesWriter& writer) {
+  std::vector<rows::Segment> blocks;
+  for (const Node* member : stretch.members) {
+    if (member == nullptr) return fail(Code::failed, "no_sums", "a member has no sums");
+    const auto found = std::ranges::find(stretch.layout->segments, member->name,
+                                         [](const rows::Segment& each) { return each.block->summary().sum; });
+    TH_ENSURE(found != stretch.layout->segments.end(), "a stretch is of its layout's blocks");
+    blocks.push_back({.block = found->block, .rows = found->rows, .order = found->order});
+  }
+  return make_large(limits, blocks, stretch.layout->shape, recipe, seed_of(recipe.id, stretch.name), writer);
+}
+
+Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, std::size_t most_cells, rows::OpenFiles& files,
+                            SeriesWriter& writer) {
   Cells cells = cells_for(recipe.stage(), recipe.layout);
   SeriesReader reader(cells, files, nullptr);
   std::vector<Totals> totals;
@@ -191,15 +219,17 @@ Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, rows::OpenF
     own.rows = TH_TRY(reader.add(series, members, 1, own.sums, own.tops ? &*own.tops : nullptr));
     own.peaks.resize(cells.peaks(), kNoPeak);
     peaks.raise(members, own.peaks);
+    if (cells.size() > most_cells) return fail(Code::budget, "keys", "the tallies are too large");
     return {};
   };
-  const Series* const old = node.replaced != nullptr ? node.replaced->usable(recipe.id) : nullptr;
+  const Series* const old = replaced_series(node, recipe);
   Bytes old_buffer;
   const PeakTable old_peaks = old != nullptr ? TH_TRY(reader.peaks(*old, old_buffer)) : PeakTable({}, {});
   const std::span old_names = old != nullptr ? node.replaced->members : std::span<const std::uint64_t>();
   for (Bytes buffer; const Node* member : node.members) {
     const Series* const series = member != nullptr ? member->find(recipe.id) : nullptr;
-    if (series == nullptr || !series->file) return fail(Code::failed, "no_sums", "a member has no sums");
+    if (series == nullptr || !series->file || series->place.is_large)
+      return fail(Code::failed, "no_sums", "a member has no sums");
     const auto place = static_cast<std::uint32_t>(std::ranges::find(old_names, member->name) - old_names.begin());
     TH_TRY(place < old_names.size() ? take(*old, {place, place + 1}, old_peaks)
                                     : take(*series, {0, series->place.members}, TH_TRY(reader.peaks(*series, buffer))));
@@ -234,13 +264,22 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
   return std::move(made).finish();
 }
 
-Result<Made> make_above(const Above& node, std::span<const Recipe> recipes, rows::OpenFiles& files) {
+Result<Made> make_above(const Limits& limits, const Above& node, std::span<const Recipe> recipes,
+                        rows::OpenFiles& files) {
   std::set<const SumsFile*> fetched;
   Collector made;
+  bool has_read_rows = false;
   for (const Recipe& recipe : recipes) {
-    const Series* const old = node.replaced != nullptr ? node.replaced->usable(recipe.id) : nullptr;
+    const Series* const old = replaced_series(node, recipe);
     if (old != nullptr && fetched.insert(old->file.get()).second) old->file->read_ahead();
-    TH_TRY(made.note(recipe.id, add_up(node, recipe, files, made.writer())));
+    const bool may_be_large = node.layout != nullptr && LargeSums::suits(recipe.stage(), recipe.layout);
+    Result<std::uint8_t> added =
+        add_up(node, recipe, may_be_large ? most_cells(limits, recipe) : Cells::kMostStored, files, made.writer());
+    if (may_be_large && !added && is_lasting(added.error())) {
+      if (std::exchange(has_read_rows, true)) continue;
+      added = add_large(limits, node, recipe, made.writer());
+    }
+    TH_TRY(made.note(recipe.id, added));
   }
   return std::move(made).finish();
 }

@@ -23,9 +23,12 @@ struct Above {
   std::vector<const Node*> members;  // Some may be null.
   // May be null. The members that it shares are taken from its file, in one read of the disk for all of them.
   const Node* replaced = nullptr;
+  const rows::Layout* layout = nullptr;  // Of a stretch. It has the blocks.
 };
 
-Result<Made> make_above(const Above& node, std::span<const Recipe> recipes, rows::OpenFiles& files);
+// It makes one large series at most, as that takes all the stretch's rows. Further such families get no entry.
+Result<Made> make_above(const Limits& limits, const Above& node, std::span<const Recipe> recipes,
+                        rows::OpenFiles& files);
 
 inline Cells cells_for(const abi::Stage& stage, const TopLayout* layout) {
   return {stage, [layout](std::uint32_t tally) { return layout != nullptr && layout->has(tally); }};

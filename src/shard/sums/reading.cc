@@ -78,13 +78,26 @@ Result<Reading::Cost> Reading::plan() {
     cost.scanned_rows += plans_[shard].scanned_rows;
     cost.unmade_rows = std::max(cost.unmade_rows, plans_[shard].unmade_rows);
   }
+  if (std::ranges::any_of(plans_, &WindowPlan::is_large)) {
+    const abi::Stage& stage = setup_.program->manifest().stages[setup_.job.stage];
+    TH_ENSURE(!tops_ && LargeSums::suits(stage, nullptr), "a large series is of nothing but sums");
+    large_.emplace(stage, setup_.job.budget);
+  }
   return cost;
 }
 
 Result<> Reading::read_spans(std::size_t shard) {
   TopCells* const tops = tops_ ? &tops_->cells(shard) : nullptr;
   for (const WindowPlan::Span& span : plans_[shard].spans) {
-    tallied_[shard].summed_rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops));
+    std::int64_t& rows = tallied_[shard].summed_rows;
+    if (span.series->place.is_large) {
+      TH_PROBE("sums.large_read");
+      rows += TH_TRY(reader_->add(*span.series, span.summed, *large_));
+    } else if (large_ && span.role == Role::subtracted) {
+      rows -= TH_TRY(reader_->add(*span.series, span.summed, 1, removed_, nullptr));
+    } else {
+      rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops));
+    }
   }
   charge(shard);
   return {};
@@ -160,6 +173,7 @@ Result<std::uint32_t> Reading::next_chunk(std::uint32_t input, std::span<std::by
 Result<> Reading::add(const Emitted& emitted) {
   TH_ENSURE(fed_, "a function emits only for the rows that it was given");
   if (is_opening_) return tops_->add_opened(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles);
+  if (large_) return large_->add(emitted, sign_of(role_of(*fed_)));
   TH_TRY(cells_.add(emitted));
   return tops_ && searched_ == nullptr ? tops_->add(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles) : Result<>();
 }
@@ -179,6 +193,12 @@ Result<PeakCells> Reading::settle_peaks() {
     charge(shard);
   }
   return std::move(search).finish();
+}
+
+Result<Bytes> Reading::large_partial() {
+  TH_TRY(large_->add_counted(TH_TRY(cells_.partial(sums_, {}, {}, /*counted=*/true)), 1));
+  TH_TRY(large_->add_counted(TH_TRY(cells_.partial(removed_, {}, {}, /*counted=*/true)), -1));
+  return large_->partial(setup_.job.ranks, setup_.counted);
 }
 
 Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
@@ -201,7 +221,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
                                .read_rows = read_rows});
     outcome.cached_rows += matched - std::min(matched, read_rows);
   }
-  Bytes bytes = TH_TRY(cells_.partial(sums_, peaks, job.ranks, setup_.counted));
+  Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, job.ranks, setup_.counted));
   if (tops_) {
     outcome.disclosure = TH_TRY(tops_->finish(std::move(bytes)));
     return outcome;

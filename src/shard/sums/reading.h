@@ -27,6 +27,8 @@ class Reading final : RowSource, EmitSink {
 
   bool has_tops() const { return tops_.has_value(); }
   Result<Cost> plan();
+  // After plan(): whether it has tallies with so many keys that it takes milliseconds.
+  bool is_large() const { return large_.has_value(); }
   // After plan(). Nothing if a read has missed. All that the plans need have then been asked of the disk.
   Result<std::optional<OrderRun::Outcome>> run();
 
@@ -50,6 +52,7 @@ class Reading final : RowSource, EmitSink {
   Result<> read_open_buckets();
   Result<> run_function();
   Result<PeakCells> settle_peaks();
+  Result<Bytes> large_partial();
   Result<OrderRun::Outcome> conclude(const PeakCells& peaks);
   void charge(std::size_t shard);
   void end_tag();
@@ -70,6 +73,7 @@ class Reading final : RowSource, EmitSink {
   Cells cells_;
   std::optional<SeriesReader> reader_;  // Unless no partition has a block.
   std::optional<TopSum> tops_;
+  std::optional<LargeSums> large_;  // If set, it gets all rows, and the cells only records.
   std::vector<WindowPlan> plans_;
   std::vector<Tallied> tallied_;
   Instant charged_until_;
@@ -77,6 +81,7 @@ class Reading final : RowSource, EmitSink {
   PeakCells* searched_ = nullptr;  // If set, only the peaks of rows count, and go here.
   bool is_opening_ = false;        // If so, rows count only for the open buckets of tops.
   SumCells sums_;
+  SumCells removed_;  // Beside large sums, the records of dead rows.
   SeenPeaks peaks_;
 };
 

@@ -152,6 +152,27 @@ Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<con
   return {};
 }
 
+void SeriesWriter::add_large(std::uint64_t seed, std::string_view legend, std::span<const Bytes> records,
+                             std::span<const std::int64_t> rows) {
+  Added& added = added_.emplace_back(SeriesPlace{.seed = seed,
+                                                 .legend_sum = checksum(legend),
+                                                 .members = static_cast<std::uint32_t>(records.size()),
+                                                 .legend_bytes = static_cast<std::uint32_t>(legend.size()),
+                                                 .is_large = true});
+  for (std::size_t number = 0; number < records.size(); ++number) {
+    Bytes& out = number + 1 < records.size() ? added.records : added.tail;
+    out.append(kChecksumBytes, '\0').append(reinterpret_cast<const char*>(&rows[number]), sizeof rows[number]);
+    out += records[number];
+    if (&out == &added.tail) break;
+    added.ends.push_back(out.size());
+    added.place.record_bytes =
+        std::max<std::uint32_t>(added.place.record_bytes, kRecordHeadBytes + records[number].size());
+  }
+  seal(added.tail, seed, added.place.members);
+  added.place.last_bytes = added.tail.size();
+  added.tail += legend;
+}
+
 Result<Bytes> SeriesWriter::finish(std::vector<SeriesPlace>& places) && {
   std::map<std::uint32_t, std::vector<SeriesPlace*>> by_members;
   for (Added& added : added_) by_members[added.place.members].push_back(&added.place);
@@ -235,14 +256,28 @@ Result<SeriesReader::Piece> SeriesReader::read_sealed(const Series& series, std:
   return content;
 }
 
+Result<SeriesReader::Piece> SeriesReader::record_of(const Series& series, std::uint32_t members) {
+  const SeriesPlace& place = series.place;
+  const bool is_last = members == place.members;
+  const std::uint64_t offset =
+      is_last ? place.last_offset : place.first_offset + std::uint64_t{members - 1} * place.stride_bytes;
+  return read_sealed(series, offset, is_last ? place.last_bytes : place.record_bytes, members, buffer_);
+}
+
+Result<SeriesReader::Piece> SeriesReader::read_legend(const Series& series) {
+  const SeriesPlace& place = series.place;
+  const Piece bytes =
+      TH_TRY(read(series, std::uint64_t{place.last_offset} + place.last_bytes, place.legend_bytes, buffer_));
+  if (bytes && checksum(*bytes) != place.legend_sum) return damaged(series);
+  return bytes;
+}
+
 // Null after a miss.
 Result<const Legend*> SeriesReader::legend_of(const Series& series) {
   const SeriesPlace& place = series.place;
   if (const auto found = legends_.find(place.legend_sum); found != legends_.end()) return &found->second;
-  const Piece bytes =
-      TH_TRY(read(series, std::uint64_t{place.last_offset} + place.last_bytes, place.legend_bytes, buffer_));
+  const Piece bytes = TH_TRY(read_legend(series));
   if (!bytes) return nullptr;
-  if (checksum(*bytes) != place.legend_sum) return damaged(series);
   Result<Legend> legend = cells_.read_legend(*bytes);
   if (!legend) return legend.error().code == Code::corrupt ? damaged(series) : std::unexpected(legend.error());
   return &legends_.emplace(place.legend_sum, *std::move(legend)).first->second;
@@ -253,11 +288,7 @@ Result<std::int64_t> SeriesReader::add_prefix(const Series& series, std::uint32_
   if (members == 0) return 0;
   const SeriesPlace& place = series.place;
   const Legend* const legend = TH_TRY(legend_of(series));
-  const bool is_last = members == place.members;
-  const std::uint64_t offset =
-      is_last ? place.last_offset : place.first_offset + std::uint64_t{members - 1} * place.stride_bytes;
-  const Piece record =
-      TH_TRY(read_sealed(series, offset, is_last ? place.last_bytes : place.record_bytes, members, buffer_));
+  const Piece record = TH_TRY(record_of(series, members));
   if (!record || legend == nullptr) return 0;
   const std::size_t sums_begin = kRecordHeadBytes - kChecksumBytes;
   const std::size_t sums_bytes = legend->sums.size() * place.sum_width;
@@ -282,6 +313,29 @@ Result<std::int64_t> SeriesReader::add(const Series& series, rows::Run members, 
   if (std::max(members.begin, members.end) > series.place.members) return damaged(series);
   const std::int64_t rows = TH_TRY(add_prefix(series, members.end, sign, sums, tops));
   return rows + TH_TRY(add_prefix(series, members.begin, -sign, sums, tops));
+}
+
+Result<std::int64_t> SeriesReader::add(const Series& series, rows::Run members, LargeSums& sums) {
+  if (members.end > series.place.members) return damaged(series);
+  const auto check = [&](const Result<>& added) -> Result<> {
+    return !added && added.error().code == Code::corrupt ? damaged(series) : added;
+  };
+  // After a miss, the reads only start the disk.
+  const auto goes_on = [this] { return misses_ == nullptr || misses_->empty(); };
+  if (std::exchange(large_legend_, series.place.legend_sum) != series.place.legend_sum) {
+    const Piece legend = TH_TRY(read_legend(series));
+    if (legend && goes_on()) TH_TRY(check(sums.read_legend(*legend)));
+  }
+  std::int64_t all_rows = 0;
+  for (const auto& [number, sign] : {std::pair(members.end, 1), {members.begin, -1}}) {
+    const Piece record = number > 0 ? TH_TRY(record_of(series, number)) : std::nullopt;
+    if (!record || !goes_on()) continue;
+    const std::int64_t rows = record->size() < sizeof rows ? -1 : load<std::int64_t>(*record);
+    if (rows < 0 || rows > kMostRows) return damaged(series);
+    TH_TRY(check(sums.add_record(record->substr(sizeof rows), sign)));
+    all_rows += sign * rows;
+  }
+  return all_rows;
 }
 
 Result<SeriesReader::Piece> SeriesReader::extract(const Series& series) {

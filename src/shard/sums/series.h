@@ -8,6 +8,7 @@
 #include "rows/block/open_files.h"
 #include "rows/column/packed.h"
 #include "shard/sums/cells.h"
+#include "shard/sums/large_sums.h"
 #include "shard/sums/top_cells.h"
 #include "shard/sums/top_extract.h"
 
@@ -59,6 +60,7 @@ struct SeriesPlace {
   std::uint8_t peak_width = 1;
   std::uint8_t step_shift = 0;      // In a block, a step has 2 ^ this rows. Zero above the blocks.
   std::uint32_t extract_bytes = 0;  // Of a TopExtract after the peaks, if there is one.
+  bool is_large = false;            // See LargeSums. Its members are steps of 2 ^ step_shift blocks.
 };
 
 struct Series {
@@ -89,6 +91,9 @@ class SeriesWriter {
   // With `fine`, no record rounds its tops. The last one never does.
   Result<> add(std::uint64_t seed, const Cells& cells, std::span<const Totals> members, const TopLayout* tops,
                bool fine);
+  // A record and a count of rows for each member. See LargeSums.
+  void add_large(std::uint64_t seed, std::string_view legend, std::span<const Bytes> records,
+                 std::span<const std::int64_t> rows);
   // The places are in the order of the successful calls of add().
   Result<Bytes> finish(std::vector<SeriesPlace>& places) &&;
 
@@ -127,6 +132,8 @@ class SeriesReader {
 
   // Adds or subtracts the record `end` less the record `begin`, and returns its rows. `tops` may be null.
   Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops);
+  // The same for a large series. All calls have the same sums.
+  Result<std::int64_t> add(const Series& series, rows::Run members, LargeSums& sums);
   // The table lies in `buffer`. It is empty after a miss.
   Result<PeakTable> peaks(const Series& series, Bytes& buffer);
   // Nothing after a miss. It lasts until the next read.
@@ -136,6 +143,8 @@ class SeriesReader {
  private:
   Result<std::int64_t> add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums,
                                   TopCells* tops);
+  Result<Piece> record_of(const Series& series, std::uint32_t members);
+  Result<Piece> read_legend(const Series& series);
   Result<const Legend*> legend_of(const Series& series);
   Result<Piece> read_sealed(const Series& series, std::uint64_t offset, std::uint32_t size_bytes, std::uint32_t number,
                             Bytes& buffer);
@@ -146,6 +155,7 @@ class SeriesReader {
   rows::OpenFiles& files_;
   rows::Misses* const misses_;
   absl::node_hash_map<std::uint64_t, Legend> legends_;  // By checksum.
+  std::optional<std::uint64_t> large_legend_;           // The checksum of the last one.
   Bytes buffer_;
 };
 

@@ -30,6 +30,10 @@ void use(const Series& series) {
   SumCells sums;
   Bytes buffer;
   const rows::Run members{series.place.members / 2, series.place.members};
+  static const abi::Stage kLarge{.tallies = {{.name = "all", .scalar = true, .columns = {{}}},
+                                             {.name = "texts", .key_kind = abi::KeyKind::bytes, .columns = {{}, {}}}}};
+  const abi::Budget budget = Limits().default_budget;
+  if (LargeSums large(kLarge, budget); reader.add(series, members, large)) std::ignore = large.partial({}, false);
   std::ignore = reader.add(series, members, 1, sums, nullptr);
   const Result<PeakTable> table = reader.peaks(series, buffer);
   PeakCells peaks(cells.peaks(), kNoPeak);

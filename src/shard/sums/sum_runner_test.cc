@@ -224,6 +224,32 @@ TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
     EXPECT_GT(probe_counts()[probe], 20U) << probe;
 }
 
+// Without watched keys, the tops are large tallies too.
+TEST(SumRunner, LargeTalliesAgreeWithAScanThroughEveryChange) {
+  constexpr std::array kLarge{"/sums", "/mixed", "/spellings", "/names", "/uneven", "/labels"};
+  for (std::uint64_t seed = 0; seed < 2 * kLarge.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed < kLarge.size() ? 64 : 256);
+    const char* const route = kLarge[seed % kLarge.size()];
+    for (const char* filter : kFilters) host.list(job_for(route, filter));
+    host.load(4000);
+    Versions earlier = host.versions();
+    for (int round = 0; round < 8; ++round) {
+      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)));
+      if (host.random().chance(0.3)) earlier = host.versions();
+      host.copy_blocks();
+      change_something(host);
+      for (int call = 0; call < 5; ++call) {
+        const std::int64_t from = host.below(host.clock()) - 400;
+        const std::string cuts = window(from, from + host.below(host.clock()));
+        host.expect_same(job_for(route, cuts + host.random().pick(kFilters)), call == 0 ? earlier : host.versions(),
+                         /*counted=*/call == 1);
+      }
+    }
+  }
+  EXPECT_GT(probe_counts()["sums.large_read"], 500U);
+}
+
 // Here a cut is known only to a strip.
 TEST(SumRunner, AgreesWithAScanInLargeBlocks) {
   SummingHost host(2, 16384);

@@ -15,7 +15,7 @@ constexpr std::size_t kMostCovers = 32;
 
 using Level = Index::Level;
 
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormat = 2;
 constexpr std::string_view kIndexName = "index";
 constexpr std::string_view kSuffix = ".sums";
 // These take a block some tens of milliseconds.
@@ -208,9 +208,10 @@ Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> rec
   Above above{.name = entry.name, .replaced = known->rival(entry.level, entry.members)};
   for (const std::uint64_t name : entry.members)
     above.members.push_back(known->find(entry.level == Level::crown ? Level::stretch : Level::block, name));
-  Made made =
-      TH_TRY(entry.block != nullptr ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
-                                    : make_above(above, recipes, layout.segments[0].block->cache().open_files()));
+  if (entry.level == Level::stretch) above.layout = &layout;
+  Made made = TH_TRY(entry.block != nullptr
+                         ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
+                         : make_above(env_.limits, above, recipes, layout.segments[0].block->cache().open_files()));
   return keep(entry, recipes, std::move(made), began, is_led);
 }
 

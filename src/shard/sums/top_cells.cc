@@ -105,24 +105,6 @@ bool for_each_run(const TopLayout& layout, std::span<Cell> cells, Use use) {
   return true;
 }
 
-template <class Stored>
-void append_as(std::span<const std::int64_t> values, Bytes& out) {
-  out.push_back(sizeof(Stored));
-  out.resize(out.size() + values.size() * sizeof(Stored));
-  char* next = out.data() + out.size() - values.size() * sizeof(Stored);
-  for (const std::int64_t value : values) {
-    std::memcpy(next, &value, sizeof(Stored));  // The low bytes come first.
-    next += sizeof(Stored);
-  }
-}
-
-void append_exactly(std::span<const std::int64_t> values, Extremes range, Bytes& out) {
-  const std::int64_t most = values.empty() ? 0 : std::max(range.highest, ~range.lowest);
-  if (most > INT32_MAX) return append_as<std::int64_t>(values, out);
-  if (most > INT16_MAX) return append_as<std::int32_t>(values, out);
-  most > INT8_MAX ? append_as<std::int16_t>(values, out) : append_as<std::int8_t>(values, out);
-}
-
 }  // namespace
 
 Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known, TopExtract* extract) {
@@ -175,8 +157,7 @@ void TopCells::clear() {
 void TopCells::write(Bytes& out, bool fine) const {
   TH_CHECK(!is_rounded_);
   for_each_run(*layout_, cells(), [&](std::span<const std::int64_t> run, bool are_buckets) {
-    const Extremes range = extremes_of(run);
-    if (fine || !are_buckets || range.lowest < 0) return append_exactly(run, range, out), true;
+    if (fine || !are_buckets || extremes_of(run).lowest < 0) return append_run(run, out), true;
     const std::size_t form = out.size();
     out.push_back(0);
     const std::uint32_t shift = append_floating(run, out);

@@ -112,6 +112,8 @@ class Planner {
 
   Result<> add_members(const Part& part) {
     const Series* const series = needs_ == Needs::records ? part.node->usable(family_) : nullptr;
+    if (series != nullptr && series->place.is_large) return add_large(part, *series);
+    if (needs_ == Needs::records && awaits_large(part)) plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
     const auto is_inside = [&](const Part& member) { return member.is_whole && window_.contains(member.orders); };
     for (std::uint32_t at = 0; at < part.members.size();) {
       if (!part.members[at].orders.overlaps(window_)) {
@@ -131,11 +133,65 @@ class Planner {
     return {};
   }
 
+  bool awaits_large(const Part& part) const {
+    const auto has_too_many_keys = [this](const Part& block) {
+      const Series* const tried = block.node != nullptr ? block.node->find(family_) : nullptr;
+      return tried != nullptr && !tried->file;
+    };
+    return part.level == Index::Level::stretch && part.node->find(family_) == nullptr &&
+           std::ranges::any_of(part.members, has_too_many_keys);
+  }
+
+  // Whether the window seems to have most of their rows.
+  bool is_mostly_inside(std::span<const Part> blocks) const {
+    double balance = 0;
+    for (const Part& block : blocks) {
+      if (!block.is_whole) return false;
+      const double inside =
+          block.orders.overlaps(window_) ? static_cast<double>((block.orders & window_).spread()) + 1 : 0;
+      balance += static_cast<double>(block.rows) * (2 * inside / (static_cast<double>(block.orders.spread()) + 1) - 1);
+    }
+    return balance > 0;
+  }
+
+  // The rows of a block that a record has counted though they lie outside the window.
+  Result<> subtract_outside(const Part& block) {
+    if (window_.contains(block.orders)) return {};
+    const auto subtract = [&](Range orders) -> Result<> {
+      if (orders.overlaps(block.orders))
+        add_edge(*block.block, TH_TRY(locate_(*block.block, orders)).outer, orders, Role::subtracted);
+      return {};
+    };
+    if (window_.min > INT64_MIN) TH_TRY(subtract({INT64_MIN, window_.min - 1}));
+    return window_.max < INT64_MAX ? subtract({window_.max + 1, INT64_MAX}) : Result<>();
+  }
+
+  Result<> add_large(const Part& part, const Series& series) {
+    const std::size_t step = std::size_t{1} << series.place.step_shift;
+    for (std::uint32_t number = 0; number < series.place.members; ++number) {
+      const auto blocks =
+          std::span(part.members).subspan(number * step, std::min(step, part.members.size() - number * step));
+      if (!is_mostly_inside(blocks)) {
+        for (const Part& block : blocks) TH_TRY(add(block));
+        continue;
+      }
+      if (plan_.spans.empty() || plan_.spans.back().part != &part || plan_.spans.back().members.end != number)
+        plan_.spans.push_back({&part, &series, {number, number}, Role::counted});
+      plan_.spans.back().summed.end = plan_.spans.back().members.end = number + 1;
+      plan_.is_large = true;
+      for (const Part& block : blocks) {
+        plan_.summed_rows += block.rows;
+        TH_TRY(subtract_outside(block));
+      }
+    }
+    return {};
+  }
+
   // If the member before it has a span up to its end, the record before that member spares reading its last one.
   void add_span(WindowPlan::Span span) {
     if (WindowPlan::Span* const last = plan_.spans.empty() ? nullptr : &plan_.spans.back();
         last != nullptr && span.members.begin > 0 && last->part == &span.part->members[span.members.begin - 1] &&
-        last->summed.end == last->series->place.members) {
+        last->summed.end == last->series->place.members && !last->series->place.is_large) {
       last->summed.end = 0;
       --span.summed.begin;
     }

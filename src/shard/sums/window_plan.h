@@ -49,6 +49,7 @@ struct WindowPlan {
   std::uint64_t summed_rows = 0;
   std::uint64_t scanned_rows = 0;
   std::uint64_t unmade_rows = 0;  // Of the largest block that it scans because its series is yet to be made.
+  bool is_large = false;          // Some span is of a large series.
 };
 
 // Null unless the block's can be read.
