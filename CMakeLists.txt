@@ -16,7 +16,7 @@ set(TH_TIERS
     "cluster"
     "ingest deploy"
     "query"
-    "shard archive"
+    "shard archive pgwire"
     "call"
     "api"
     "node"

@@ -179,6 +179,9 @@ class Cluster:
         """Of the given node, or else of the first that this harness has not stopped or paused."""
         return str(self._node(node or next(each for each in self.ids if each not in self._away))["url"])
 
+    def pg_url(self, node: int = 1) -> str:
+        return str(self._node(node)["pg_url"])
+
     def peak_mib(self, node: int) -> int:
         status = Path(f"/proc/{self.pid(node)}/status").read_text()
         return int(status.partition("VmHWM:")[2].split()[0]) // 1024

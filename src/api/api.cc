@@ -127,7 +127,8 @@ bool is_call(const Endpoint& endpoint) { return endpoint.handler == call_service
 // A deadline that is no number is refused by the handler.
 std::optional<Instant> due_time(const Exchange& exchange, const Endpoint& endpoint, const Limits& limits) {
   std::optional<Duration> allowed = exchange.deadline(limits).value_or(std::nullopt);
-  if (!allowed && is_call(endpoint)) allowed = limits.default_deadline;
+  if (!allowed && is_call(endpoint))
+    allowed = endpoint.handler == call_query ? limits.longest_deadline : limits.default_deadline;
   const bool takes_deadline = is_call(endpoint) || endpoint.need == Need::write || endpoint.need == Need::read;
   if (!allowed || !takes_deadline) return std::nullopt;
   return *exchange.request.arrived + *allowed;

@@ -4,6 +4,7 @@
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "base/log.h"
+#include "pgwire/call.h"
 #include "query/query.h"
 
 namespace th {
@@ -252,7 +253,14 @@ Result<> call_service(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> call_query(ApiParts& parts, Exchange& exchange) {
-  exchange.parameters = {std::string(query::kService), ""};
+  const auto user = exchange.request.header(pgwire::kUserHeader);
+  if (user && user != exchange.caller.name)
+    return fail(Code::unauthenticated, "other_principal", "the token is not one of this user's");
+  if (user && parts.env.level < pgwire::kPostgresLevel)
+    return fail(Code::bad_request, "unsupported_sql",
+                "PostgreSQL's protocol is not supported until the upgrade has finished");
+  if (user && exchange.request.body.empty()) return exchange.respond({}), Result<>();
+  exchange.parameters = {std::string(query::kService), std::string(user ? pgwire::kPath : "")};
   Result<CallRequest> call = take_call(exchange, parts.env);
   if (call) call->request.caller = query::spell_readable(exchange.caller.principal->rights);
   start_call(parts, exchange, std::move(call));

@@ -1,1 +1,1 @@
-th_module(call DEPS th_shard TEST_DEPS th_fake)
+th_module(call DEPS th_pgwire th_shard TEST_DEPS th_fake)

@@ -8,6 +8,7 @@
 #include "deploy/guest_level.h"
 #include "partial/focus.h"
 #include "partial/tallies.h"
+#include "pgwire/answer.h"
 #include "query/round.h"
 
 namespace th {
@@ -16,6 +17,8 @@ namespace {
 constexpr std::size_t kPublicationBytes = 192;  // Beside the body: three hashes, the id and the content type.
 constexpr Duration kSwapPollGap = 5ms;
 constexpr std::uint64_t kStagesForAPlan = 4;  // A query has one for each table of each SELECT.
+// A query cannot declare its caps. It may take seconds, so these two are at their ceilings.
+constexpr abi::Budget kAskedByQueries{.rows = UINT64_MAX, .cpu_ms = UINT64_MAX};
 
 abi::Response in_the_place_of_rows() {
   return {410, "application/problem+json",
@@ -64,7 +67,7 @@ void Execution::resolve(bool catalog_is_fresh) {
     return refuse({Code::unavailable, "restoring", "the call arrived before the restore had finished"});
   }
   const std::string& name = setup_.call.request.service;
-  if (name == query::kService) return begin(std::string(query::kRoute), 0, {});
+  if (name == query::kService) return begin(std::string(query::kRoute), 0, kAskedByQueries);
   const auto service = scope_.catalog->services.find(name);
   const bool unknown = service == scope_.catalog->services.end();
   // During a switch, another coordinator may have run the next version already.
@@ -137,12 +140,18 @@ Result<abi::Decision> Execution::ask_handler(const Allowance& allowed) const {
 }
 
 Result<Execution::Next> Execution::start_query(const Allowance& allowed) const {
-  const query::Question question = TH_TRY(query::question_of(setup_.call.request.request));
+  const abi::Request& request = setup_.call.request.request;
+  const std::optional<pgwire::Inquiry> inquiry = TH_TRY(pgwire::inquiry_of(request));
+  const query::Question question =
+      inquiry ? pgwire::question_of(*inquiry, request) : TH_TRY(query::question_of(request));
+  if (inquiry && inquiry->only_describes) return pgwire::render(TH_TRY(query::describe(question, scope_.catalog)));
   return bind_step(TH_TRY(query::Round::start(question, scope_.catalog, allowed)), allowed);
 }
 
 Result<Execution::Next> Execution::bind_step(query::Step step, const Allowance& allowed) const {
   if (const auto* const answer = std::get_if<query::Answer>(&step)) {
+    const std::optional<pgwire::Inquiry> inquiry = TH_TRY(pgwire::inquiry_of(setup_.call.request.request));
+    if (inquiry) return Unkept{TH_TRY(pgwire::render(*answer, *inquiry, allowed))};
     abi::Response response{200, "application/json", TH_TRY(query::to_json(*answer, allowed))};
     return answer->lists_rows && !setup_.call.key ? Next(Unkept{std::move(response)}) : Next(std::move(response));
   }

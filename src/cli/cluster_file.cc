@@ -34,7 +34,11 @@ Result<ClusterFile> read_cluster_file(const std::filesystem::path& dir) {
 Result<> write_cluster_file(const std::filesystem::path& dir, const ClusterFile& cluster) {
   Json json{{"token", cluster.token}, {"nodes", Json::array()}};
   for (const auto& node : cluster.nodes) {
-    json["nodes"].push_back({{"id", node.id.value}, {"pid", node.pid}, {"url", node.url}, {"data_dir", node.data_dir}});
+    json["nodes"].push_back({{"id", node.id.value},
+                             {"pid", node.pid},
+                             {"url", node.url},
+                             {"pg_url", fmt::format("postgresql{}/tallyhost", node.url.substr(node.url.find("://")))},
+                             {"data_dir", node.data_dir}});
   }
   if (!cluster.ca.empty()) json["ca"] = cluster.ca;
   return write_private_file(dir / kName, json.dump(2) + "\n");

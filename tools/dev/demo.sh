@@ -46,6 +46,8 @@ run_demo() {
   TOKEN=\$(grep -oP '"token": *"\\K[^"]+' $demo_dir/cluster.json)
   curl -H "Authorization: Bearer \$TOKEN" $(cluster_field '["nodes"][0]["url"]')/services/risk/summary \\
     --json '{$demo_window, "min_risk": 900}'
+  PGPASSWORD=\$TOKEN psql -U admin -d $(cluster_field '["nodes"][0]["pg_url"]') \\
+    -c 'select country, sum(amount) from activity group by 1 order by 2 desc limit 3'
 
   $tallyhost status --dir $demo_dir
   $tallyhost cluster down --dir $demo_dir

@@ -42,6 +42,17 @@ install_conda() {
   "$1" "$verb" --yes --prefix "$conda_env" --override-channels --channel conda-forge "${wanted[@]}"
 }
 
+# Only tests need these. Node.js comes from conda-forge.
+install_missing_npm_packages() {
+  local name missing=()
+  while read -r name; do
+    [[ -f $cache/npm/node_modules/$name/package.json ]] || missing+=("$name")
+  done <tools/packages/npm.txt
+  ((${#missing[@]} > 0)) || return 0
+  say "Installing from npm into $cache/npm: ${missing[*]}"
+  PATH=$conda_env/bin:$PATH npm install --prefix "$cache/npm" --ignore-scripts --no-audit --no-fund "${missing[@]}"
+}
+
 # install_missing DEBIAN_LIST...
 install_missing() {
   [[ $(uname -sm) == "Linux x86_64" ]] || die "Tallyhost runs on x86-64 Linux, and this is $(uname -sm)."

@@ -30,6 +30,7 @@ __all__ = ["Answer", "Client", "Refused", "TallyhostError", "Unknown", "Written"
 Row = Mapping[str, Any]
 
 _WRITE_TIMEOUT_S = 35.0
+_QUERY_TIMEOUT_S = 65.0
 _DEPLOY_TIMEOUT_S = 180.0
 _GRACE_S = 1.0  # Beyond a call's deadline, after which its node counts as gone.
 _PATHS_OF_CALLS = ("/services/", "/v1/query")
@@ -136,8 +137,9 @@ def _encode(value: object) -> bytes:
     return text.replace(f'"{mark}', "").replace(f'{mark}"', "").encode()
 
 
-def _call_headers(deadline_ms: int, receipt: bool) -> dict[str, str]:
-    return {"Tallyhost-Deadline-Ms": str(deadline_ms), **({"Tallyhost-Receipt": "full"} if receipt else {})}
+def _call_headers(deadline_ms: int | None, receipt: bool) -> dict[str, str]:
+    deadline = {} if deadline_ms is None else {"Tallyhost-Deadline-Ms": str(deadline_ms)}
+    return {**deadline, **({"Tallyhost-Receipt": "full"} if receipt else {})}
 
 
 def _spell_key(key: object) -> object:
@@ -341,14 +343,16 @@ class Client:
         params: Sequence[object] = (),
         *,
         key: str | None = None,
-        deadline_ms: int = 800,
+        deadline_ms: int | None = None,
         receipt: bool = False,
     ) -> Answer:
         """Asks a question in SQL. It is a call, whose `json()["rows"]` has a dictionary for each row.
 
         `params` are the values of $1, $2 and so on. It has no key unless you give one, under which its rows are stored.
+        Without a deadline it has the longest that the node allows.
         """
-        headers, timeout_s = _call_headers(deadline_ms, receipt), deadline_ms / 1000 + _GRACE_S
+        headers = _call_headers(deadline_ms, receipt)
+        timeout_s = _QUERY_TIMEOUT_S if deadline_ms is None else deadline_ms / 1000 + _GRACE_S
         body = {"sql": sql, **({"params": list(params)} if params else {})}
         return self._request("POST", "/v1/query", None, body, key, headers, timeout_s)
 
@@ -493,7 +497,7 @@ class Client:
         untrusted = attempts = 0
         stays = False
         # A frozen node must leave time for another. A write that was only slow goes on there, under its key.
-        has_no_deadline = timeout_s in (_WRITE_TIMEOUT_S, _DEPLOY_TIMEOUT_S)
+        has_no_deadline = timeout_s in (_WRITE_TIMEOUT_S, _QUERY_TIMEOUT_S, _DEPLOY_TIMEOUT_S)
         hurried = has_no_deadline and len(self._urls) > 1 and 2 * _GRACE_S <= self._patience_s <= timeout_s
         while True:
             asked_s = 0.0

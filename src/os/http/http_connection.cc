@@ -4,6 +4,7 @@
 
 #include "os/http/response_writer.h"
 #include "os/net/sockets.h"
+#include "pgwire/messages.h"
 
 namespace th {
 namespace {
@@ -28,7 +29,8 @@ HttpConnection::HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota
       answer_share_(home.answer_bytes),
       timer_(home.loop) {}
 
-void HttpConnection::start(Welcome welcome) {
+void HttpConnection::start(Welcome welcome, HandOver to_postgres) {
+  to_postgres_ = std::move(to_postgres);
   welcome_ = welcome;
   home_.open.insert(shared_from_this());
   stream_->attach(home_.loop, *this, Stream::Priority::paced);
@@ -61,6 +63,8 @@ bool HttpConnection::is_crowded() const {
 // ---- Reading
 
 std::size_t HttpConnection::on_input(std::string_view bytes) {
+  if (HandOver next = std::exchange(to_postgres_, nullptr); next && pgwire::opens_a_session(bytes))
+    return hand_over(std::move(next)), 0;
   if (state_ == State::lingering) return bytes.size();
   if (state_ == State::waiting || state_ == State::writing) {
     // Holding an extra line end would hide a hang-up.
@@ -98,6 +102,12 @@ std::size_t HttpConnection::on_input(std::string_view bytes) {
     screen();
   }
   return *used;
+}
+
+void HttpConnection::hand_over(HandOver to_postgres) {
+  home_.loop.at_end_of_turn(
+      [this, to_postgres = std::move(to_postgres)]() mutable { to_postgres(std::move(stream_), std::move(seat_)); });
+  close();
 }
 
 void HttpConnection::count_wait() {

@@ -34,7 +34,9 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota::Share seat);
 
   enum class Welcome : std::uint8_t { to_stay, for_one_request, none };
-  void start(Welcome welcome);
+  // Gets the stream, detached and with its input unused, if its first byte shows one of PostgreSQL's clients.
+  using HandOver = Fn<void(std::unique_ptr<Stream>, Quota::Share)>;
+  void start(Welcome welcome, HandOver to_postgres);
 
  private:
   enum class State : std::uint8_t {
@@ -50,6 +52,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   void on_end(const Error& cause) override;
   void on_drained() override;
 
+  void hand_over(HandOver to_postgres);
   Result<std::size_t> read_request(std::string_view bytes);
   Result<> reserve_body(std::uint64_t size_bytes);
   void count_wait();
@@ -76,6 +79,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Quota::Share body_share_;
   Quota::Share answer_share_;
   std::optional<Quota::Share> unsent_;
+  HandOver to_postgres_;  // Until the first byte. May be null.
   Timer timer_;
   State state_ = State::idle;
   Welcome welcome_ = Welcome::to_stay;

@@ -34,7 +34,13 @@ HttpServer::HttpServer(IoThreads& io, const Limits& limits, Metrics& metrics, st
     doors_.emplace_back(*loop, *tls, kMostHandshakes / io.handshake_loops().size());
 }
 
+void HttpServer::serve_postgres(std::unique_ptr<Listener> own_listener) {
+  pg_listener_ = std::move(own_listener);
+  if (!pg_listener_) protocols_ = Protocols::both;
+}
+
 void HttpServer::start(HttpHandler& handler) {
+  prometheus::Gauge& sessions = metrics_.gauge("postgres_connections", "Open connections from PostgreSQL's clients.");
   for (EventLoop* const loop : io_.loops()) {
     homes_.push_back({*loop,
                       io_.main(),
@@ -48,8 +54,12 @@ void HttpServer::start(HttpHandler& handler) {
                       unsent_answers_,
                       closing_,
                       {}});
+    pg_homes_.push_back({*loop, io_.main(), handler, limits_, sessions, connections_, body_bytes_, answer_bytes_,
+                         unsent_answers_, closing_, statements_});
   }
-  listener_->start([this](Descriptor socket) { accept(std::move(socket)); });
+  listener_->start(std::bind_front(&HttpServer::accept, this, std::ref(*listener_), protocols_));
+  if (pg_listener_)
+    pg_listener_->start(std::bind_front(&HttpServer::accept, this, std::ref(*pg_listener_), Protocols::postgres));
 }
 
 void HttpServer::finish_answers(Instant deadline, Task done) {
@@ -59,20 +69,42 @@ void HttpServer::finish_answers(Instant deadline, Task done) {
       kUnsentPoll, [this, deadline, done = std::move(done)]() mutable { finish_answers(deadline, std::move(done)); });
 }
 
-void HttpServer::accept(Descriptor socket) {
+std::optional<Error> HttpServer::postgres_refusal(HttpConnection::Welcome welcome, const Stream& stream) const {
+  if (!doors_.empty() && stream.tls() == nullptr)
+    return pgwire::refuse("invalid_authorization_specification", "this node needs TLS; set sslmode=verify-full")
+        .error();
+  if (welcome == HttpConnection::Welcome::to_stay) return std::nullopt;
+  return pgwire::refuse("too_many_connections", "this node has {} connections", limits_.http_connections).error();
+}
+
+void HttpServer::open(std::size_t place, Protocols protocols, HttpConnection::Welcome welcome,
+                      std::unique_ptr<Stream> stream, Quota::Share seat) {
+  std::optional<Error> refusal = postgres_refusal(welcome, *stream);
+  HttpConnection::HandOver to_postgres = [&home = pg_homes_[place], refusal](auto own_stream, Quota::Share own_seat) {
+    std::make_shared<PgConnection>(home, std::move(own_stream), std::move(own_seat), refusal)->start();
+  };
+  if (protocols == Protocols::postgres) return to_postgres(std::move(stream), std::move(seat));
+  if (protocols == Protocols::http) to_postgres = nullptr;
+  std::make_shared<HttpConnection>(homes_[place], std::move(stream), std::move(seat))
+      ->start(welcome, std::move(to_postgres));
+}
+
+void HttpServer::accept(Listener& listener, Protocols protocols, Descriptor socket) {
   Quota::Share seat(connections_);
   const auto fits = [&](unsigned extras) {
     return seat.grow_to(1, limits_.http_connections + extras * most_extra_connections(limits_));
   };
   using enum HttpConnection::Welcome;
   const HttpConnection::Welcome welcome = fits(0) ? to_stay : fits(1) ? for_one_request : none;
-  if (welcome != to_stay) listener_->pause(kPauseWhenFull);
+  if (welcome != to_stay) listener.pause(kPauseWhenFull);
   if (welcome == none && !fits(2)) return;
-  HttpConnection::Home& home = homes_[++accepted_ % homes_.size()];
-  auto serve = [&home, welcome, seat = std::move(seat)](EventLoop& from, std::unique_ptr<Stream> stream) mutable {
-    from.hand_to(home.loop, [&home, welcome, seat = std::move(seat), stream = std::move(stream)]() mutable {
-      std::make_shared<HttpConnection>(home, std::move(stream), std::move(seat))->start(welcome);
-    });
+  const std::size_t place = ++accepted_ % homes_.size();
+  auto serve = [this, place, protocols, welcome, seat = std::move(seat)](EventLoop& from,
+                                                                         std::unique_ptr<Stream> stream) mutable {
+    from.hand_to(homes_[place].loop,
+                 [this, place, protocols, welcome, seat = std::move(seat), stream = std::move(stream)]() mutable {
+                   open(place, protocols, welcome, std::move(stream), std::move(seat));
+                 });
   };
   if (doors_.empty()) {
     const Instant last_input = io_.main().now() - since_last_input(socket.get());

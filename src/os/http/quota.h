@@ -31,11 +31,14 @@ class Quota {
       return false;
     }
 
-    void release() {
-      if (amount_ == 0) return;
-      quota_->gauge_.Decrement(static_cast<double>(amount_));
-      quota_->used_ -= std::exchange(amount_, 0);
+    void shrink_to(std::uint64_t amount) {
+      if (amount >= amount_) return;
+      quota_->gauge_.Decrement(static_cast<double>(amount_ - amount));
+      quota_->used_ -= std::exchange(amount_, amount) - amount;
     }
+
+    void release() { shrink_to(0); }
+    std::uint64_t amount() const { return amount_; }
 
    private:
     Quota* quota_;

@@ -16,6 +16,7 @@ class TlsDoor {
 
   EventLoop& loop() { return loop_; }
   // `enter` gets the stream, detached and with its input unused. It is dropped if the client fails or stays silent.
+  // One of PostgreSQL's clients first asks for TLS. If it does not, it enters without, to cancel or to be refused.
   void admit(Descriptor socket, Duration patience, Fn<void(std::unique_ptr<Stream>)> enter);
 
  private:
@@ -23,11 +24,13 @@ class TlsDoor {
     explicit Visitor(TlsDoor& door) : door(door), timer(door.loop_) {}
     std::size_t on_input(std::string_view bytes) override;
     void on_end(const Error& cause) override;
+    void start_tls();
     void leave(bool entering);
 
     TlsDoor& door;
     Timer timer;
     std::uint64_t number = 0;
+    bool wants_tls = false;
     bool leaving = false;
     std::unique_ptr<Stream> stream;
     Fn<void(std::unique_ptr<Stream>)> enter;

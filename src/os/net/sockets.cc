@@ -82,6 +82,12 @@ void limit_silence(int socket, Duration silence) {
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(std::min<Duration>(silence, 24h) / 1ms));
 }
 
+void keep_alive(int socket) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 120);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 20);
+}
+
 Duration since_last_input(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

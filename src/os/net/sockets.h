@@ -22,6 +22,8 @@ Address address_of(const Endpoint& endpoint);
 Result<Descriptor> start_connecting(const Endpoint& endpoint);
 // Makes the kernel end the connection once bytes have gone unacknowledged for this long.
 void limit_silence(int socket, Duration silence);
+// Makes the kernel end an idle connection whose other side has vanished, after a few minutes.
+void keep_alive(int socket);
 // How long ago the kernel last got bytes for the connection, to within one of its ticks.
 Duration since_last_input(int socket);
 // For the log.

@@ -98,6 +98,11 @@ void Stream::offer_input() {
   if (used > 0) Bytes(input_, used).swap(input_);  // Frees what a large message took.
 }
 
+void Stream::start_tls(std::unique_ptr<TlsSession> tls) {
+  tls_ = std::move(tls);
+  take(std::exchange(input_, {}));
+}
+
 void Stream::end(const Error& cause) {
   ended_ = true;
   update_interest();

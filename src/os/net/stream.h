@@ -41,6 +41,8 @@ class Stream final : Poller::Watcher {
   void set_reading(bool reading);
   // Offers the unused input again. Not from inside on_input().
   void offer_input();
+  // From here on, with the unused input, all is encrypted. Not from inside on_input().
+  void start_tls(std::unique_ptr<TlsSession> tls);
   // Announces that the unused input will grow to this size.
   void expect(std::size_t size_bytes) { expected_bytes_ = size_bytes; }
 

@@ -37,6 +37,16 @@ std::int64_t expiry_s(const X509* certificate) {
   return timegm(&expiry);
 }
 
+// PostgreSQL's clients insist on their protocol's name if they start with TLS. No other client needs an answer.
+int choose_protocol(SSL* /*session*/, const unsigned char** chosen, unsigned char* size, const unsigned char* offered,
+                    unsigned offered_bytes, void* /*context*/) {
+  if (std::string_view(reinterpret_cast<const char*>(offered), offered_bytes) != "\x0apostgresql")
+    return SSL_TLSEXT_ERR_NOACK;
+  *size = offered[0];
+  *chosen = offered + 1;
+  return SSL_TLSEXT_ERR_OK;
+}
+
 }  // namespace
 
 std::unexpected<Error> tls_failure(std::string_view doing) {
@@ -70,6 +80,7 @@ Result<TlsContext> TlsContext::load(const std::filesystem::path& folder, Purpose
   SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_min_proto_version(context, purpose == Purpose::peers ? TLS1_3_VERSION : TLS1_2_VERSION);
   SSL_CTX_set_num_tickets(context, purpose == Purpose::peers ? 0 : 1);
+  if (purpose == Purpose::clients) SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
   if (purpose == Purpose::peers) {
     if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1) return tls_failure("cannot load " + authority);
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);

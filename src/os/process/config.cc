@@ -51,11 +51,17 @@ Result<> store_address(NodeConfig& config, Text text) {
   return store(config.*kField, parse_address(text));
 }
 
-constexpr std::array<Setting, 17> kSettings{{
+constexpr std::array<Setting, 18> kSettings{{
     {"id", Kind::value, "This node's number, unique in the cluster",
      [](NodeConfig& config, Text text) { return store(config.id, parse_count(text, 1'000'000)); }},
     {"data_dir", Kind::path, "The data folder, made if it is missing", store_text<&NodeConfig::data_dir>},
     {"listen", Kind::value, "host:port for clients [127.0.0.1:7101]", store_address<&NodeConfig::listen>},
+    {"pg_listen", Kind::value, "host:port for PostgreSQL's clients, or off [the same as listen]",
+     [](NodeConfig& config, Text text) -> Result<> {
+       config.serves_postgres = text != "off";
+       config.pg_listen.reset();
+       return config.serves_postgres ? store(config.pg_listen, parse_address(text)) : Result<>();
+     }},
     {"peer_listen", Kind::value, "host:port for other nodes [127.0.0.1:7201]", store_address<&NodeConfig::peer_listen>},
     {"advertise", Kind::value, "host:port at which other nodes reach this one [as listened on]",
      store_address<&NodeConfig::advertise>},
@@ -112,7 +118,8 @@ Result<> check_config(const NodeConfig& config) {
     return refuse("say with --advertise at which host:port other nodes reach this one");
   }
   if (config.no_tls && !config.tls_dir.empty()) return refuse("--no-tls contradicts --tls-dir");
-  const bool local = is_loopback(config.listen) && is_loopback(config.peer_listen) &&
+  const bool local = is_loopback(config.listen) && is_loopback(config.pg_listen.value_or(config.listen)) &&
+                     is_loopback(config.peer_listen) &&
                      std::ranges::all_of(config.seeds, [](Text seed) { return is_loopback(*parse_address(seed)); });
   if (!local && config.tls_dir.empty() && !config.no_tls) {
     return refuse("off loopback a node needs TLS: run `tallyhost certs` and give --tls-dir, or else give --no-tls");

@@ -16,6 +16,9 @@ struct NodeConfig {
   NodeId id;
   std::filesystem::path data_dir;
   Address listen{"127.0.0.1", 7101};
+  // PostgreSQL's clients share that port, unless they get their own or are turned away.
+  std::optional<Address> pg_listen;
+  bool serves_postgres = true;
   Address peer_listen{"127.0.0.1", 7201};
   std::optional<Address> advertise;
   std::string url;

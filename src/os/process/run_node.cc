@@ -47,6 +47,7 @@ struct Resources {
   StoreKey archive_key;
   std::optional<TlsContext> client_tls;
   std::unique_ptr<Listener> clients;
+  std::unique_ptr<Listener> postgres;  // Null unless those clients have a port of their own.
   std::unique_ptr<Listener> peers;
 };
 
@@ -63,6 +64,8 @@ Result<Resources> acquire(EventLoop& loop, const NodeConfig& config) {
   const Digest node = sign(resources.credentials.secret, fmt::format("tallyhost node {}", config.id));
   resources.boot_memory = TH_TRY(open_boot_memory(config.data_dir, node));
   resources.clients = TH_TRY(Listener::bind(loop, config.listen));
+  if (config.pg_listen && to_string(*config.pg_listen) != to_string(config.listen))
+    resources.postgres = TH_TRY(Listener::bind(loop, *config.pg_listen));
   resources.peers = TH_TRY(Listener::bind(loop, config.peer_listen));
   return resources;
 }
@@ -131,6 +134,8 @@ class Runtime {
         server_(io_, config.limits, metrics_, std::move(resources.clients), resources.client_tls),
         env_{config.id,    config.limits, loop,      pools_,   network_, disk_,
              boot_memory_, key_values_,   compiler_, metrics_, halt} {
+    if (resources.postgres) listeners_.push_back(resources.postgres.get());
+    if (config.serves_postgres) server_.serve_postgres(std::move(resources.postgres));
     // A single compiler generates code on four threads too. Beyond those, half of the cores are left to calls.
     if (config.cores >= 4 && config.memory_bytes >= 2_GiB)
       compiler_.spread_over(std::clamp<std::size_t>(config.cores / 2, 4, 8));
@@ -215,7 +220,7 @@ class Runtime {
   StopWatchdog watchdog_;  // It outlasts the threads that it waits for.
   EventLoop& loop_;
   const std::filesystem::path data_dir_;
-  std::array<Listener*, 2> listeners_;
+  std::vector<Listener*> listeners_;
   Metrics metrics_;
   ThreadPools pools_;
   IoThreads io_;

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "pgwire/call.h"
+#include "query/round.h"
+
+// The coordinator's side of a statement. Safe from any thread.
+namespace th::pgwire {
+
+// Nothing for a query that came over HTTP.
+Result<std::optional<Inquiry>> inquiry_of(const abi::Request& request);
+query::Question question_of(const Inquiry& inquiry, const abi::Request& request);
+
+// These give the call's result. See Reply.
+abi::Response render(const query::Description& description);
+Result<abi::Response> render(const query::Answer& answer, const Inquiry& inquiry, const Allowance& allowance);
+
+}  // namespace th::pgwire

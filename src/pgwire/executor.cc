@@ -1,0 +1,285 @@
+// Statements and portals. What the commands do is in actions.cc.
+#include "pgwire/executor.h"
+
+#include "ingest/formats/bad_input.h"
+#include "pgwire/parameters.h"
+#include "pgwire/tokens.h"
+#include "pgwire/values.h"
+
+namespace th::pgwire {
+namespace {
+
+constexpr std::uint32_t kMostParameters = 65'535;  // Bind counts them in two bytes.
+
+template <class... Kinds>
+bool is(const Command& command) {
+  return (std::holds_alternative<Kinds>(command) || ...);
+}
+
+// Null unless the cluster has a part in it.
+const std::string* query_of(const Command& command) {
+  return std::visit(
+      [](const auto& one) -> const std::string* {
+        if constexpr (requires { one.sql; }) return &one.sql;
+        return nullptr;
+      },
+      command);
+}
+
+void put_fields(Output& output, std::span<const Field> fields, const Formats& formats) {
+  fields.empty() ? void(output.message('n')) : put_row_description(output.bytes(), fields, formats);
+}
+
+}  // namespace
+
+void Executor::log_in(query::Session session) {
+  transaction_.start_with(std::exchange(session.settings, {}));
+  session_ = std::move(session);
+}
+
+Result<std::shared_ptr<Statement>> Executor::prepare(Command command, std::vector<std::uint32_t> types,
+                                                     std::size_t size_bytes) {
+  TH_TRY(check_usable(command));
+  Holdings::Part memory = TH_TRY(holdings_.take(size_bytes + types.size() * sizeof(std::uint32_t)));
+  return std::make_shared<Statement>(std::move(command), std::move(types), std::nullopt, std::move(memory));
+}
+
+Result<> Executor::check_usable(const Command& command) const {
+  if (transaction_.status() != Transaction::Status::failed ||
+      is<command::End, command::RollbackTo, command::Empty>(command))
+    return {};
+  return refuse("in_failed_sql_transaction",
+                "current transaction is aborted, commands ignored until end of transaction block");
+}
+
+Result<std::shared_ptr<Statement>> Executor::find_statement(const std::string& name) const {
+  if (const auto found = statements_.find(name); found != statements_.end()) return found->second;
+  return refuse("invalid_sql_statement_name", "prepared statement {} does not exist", quoted_text(name));
+}
+
+Result<Executor::PortalPtr> Executor::find_portal(const std::string& name) const {
+  if (const auto found = portals_.find(name); found != portals_.end()) return found->second;
+  return refuse("invalid_cursor_name", "cursor {} does not exist", quoted_text(name));
+}
+
+// ---- Messages
+
+Result<> Executor::query(std::string_view statement) {
+  statements_.erase("");
+  portals_.erase("");
+  const auto portal = std::make_shared<Portal>(TH_TRY(prepare(TH_TRY(read_command(statement)), {}, statement.size())));
+  const Command& command = portal->statement->command;
+  if (const auto* const fetch = std::get_if<command::Fetch>(&command))
+    portal->formats = TH_TRY(find_portal(fetch->name))->formats;
+  if (!is<command::Query>(command) && TH_TRY(local_fields(command)).empty()) return run(portal, 0);
+  return describe(portal, [this, portal] { return run(portal, 0); });
+}
+
+Result<> Executor::parse(const std::string& name, std::string_view sql, std::vector<std::uint32_t> types) {
+  if (name.empty()) statements_.erase(name);
+  if (statements_.contains(name))
+    return refuse("duplicate_prepared_statement", "prepared statement {} already exists", quoted_text(name));
+  const StatementText text = take_statement(sql).value_or(StatementText());
+  if (take_statement(sql)) return refuse("syntax_error", "cannot insert multiple commands into a prepared statement");
+  if (text.parameters > kMostParameters)
+    return refuse("undefined_parameter", "a statement may have {} parameters", kMostParameters);
+  types.resize(std::max<std::size_t>(types.size(), text.parameters));
+  std::ranges::replace(types, oid::kUnknown, 0U);
+  auto statement = TH_TRY(prepare(TH_TRY(read_command(text.sql)), std::move(types), name.size() + text.sql.size()));
+  statements_.emplace(name, std::move(statement));
+  output_.message('1');
+  return {};
+}
+
+Result<> Executor::bind(Binding binding) {
+  const std::shared_ptr<Statement> statement = TH_TRY(find_statement(binding.statement));
+  TH_TRY(check_usable(statement->command));
+  if (binding.portal.empty()) portals_.erase("");
+  if (portals_.contains(binding.portal))
+    return refuse("duplicate_cursor", "cursor {} already exists", quoted_text(binding.portal));
+  const std::vector<std::uint32_t>& types = statement->parameter_types;
+  if (binding.values.size() != types.size() || !binding.parameter_formats.fit(types.size())) {
+    return refuse("protocol_violation",
+                  "bind message supplies {} parameters in {} formats, but the prepared statement requires {}",
+                  binding.values.size(), binding.parameter_formats.binary.size(), types.size());
+  }
+  // A text can go without its type, like a constant in quotes.
+  bool lacks_type = false;
+  for (std::size_t at = 0; at < types.size(); ++at)
+    lacks_type |= types[at] == 0 && binding.values[at] && binding.parameter_formats.is_binary(at);
+  Then open = [this, binding = std::move(binding), statement] { return open_portal(binding, statement); };
+  return lacks_type ? with_description(statement, std::move(open)) : open();
+}
+
+Result<> Executor::open_portal(const Binding& binding, std::shared_ptr<Statement> statement) {
+  const auto portal = std::make_shared<Portal>(Portal{.statement = std::move(statement), .formats = binding.formats});
+  std::size_t size_bytes = binding.portal.size() + binding.formats.binary.size();
+  for (std::size_t at = 0; at < binding.values.size(); ++at) {
+    const std::uint32_t type = portal->statement->parameter_types[at];
+    const std::optional<std::string>& value = binding.values[at];
+    Result<query::Parameter> parameter =
+        value ? read_parameter(*value, type, binding.parameter_formats.is_binary(at)) : query::Parameter();
+    if (!parameter) {
+      parameter.error().detail += fmt::format(", in parameter ${}", at + 1);
+      return std::unexpected(std::move(parameter).error());
+    }
+    size_bytes += size_bytes_of(*parameter);
+    portal->parameters.push_back(*std::move(parameter));
+  }
+  portal->memory = TH_TRY(holdings_.take(size_bytes));
+  portals_.emplace(binding.portal, portal);
+  output_.message('2');
+  return {};
+}
+
+Result<> Executor::describe_statement(const std::string& name) {
+  const std::shared_ptr<Statement> statement = TH_TRY(find_statement(name));
+  TH_TRY(check_usable(statement->command));
+  return with_description(statement, [this, statement]() -> Result<> {
+    const std::vector<Field> fields =
+        is<command::Query>(statement->command) ? *statement->fields : TH_TRY(local_fields(statement->command));
+    {
+      Message message = output_.message('t');
+      message.number<std::uint16_t>(statement->parameter_types.size());
+      for (const std::uint32_t type : statement->parameter_types) message.number(type);
+    }
+    put_fields(output_, fields, {});
+    return {};
+  });
+}
+
+Result<> Executor::describe_portal(const std::string& name) {
+  const PortalPtr portal = TH_TRY(find_portal(name));
+  TH_TRY(check_usable(portal->statement->command));
+  return describe(portal, [] { return Result<>(); });
+}
+
+// Execute nearly always follows, so the query runs now, and is one call.
+Result<> Executor::describe(const PortalPtr& portal, Then then) {
+  Statement& statement = *portal->statement;
+  if (!is<command::Query>(statement.command) || (portal->is_cursor && !portal->rows)) {
+    const std::vector<Field> fields =
+        is<command::Query>(statement.command) ? *statement.fields : TH_TRY(local_fields(statement.command));
+    put_fields(output_, fields, portal->formats);
+    return then();
+  }
+  if (!portal->rows) statement.fields.reset();
+  return with_rows(portal, [this, portal, then = std::move(then)]() mutable {
+    portal->statement->fields = portal->rows->fields();
+    put_fields(output_, portal->rows->fields(), portal->formats);
+    return then();
+  });
+}
+
+Result<> Executor::execute(const std::string& name, std::uint64_t limit) {
+  const PortalPtr portal = TH_TRY(find_portal(name));
+  TH_TRY(check_usable(portal->statement->command));
+  return run(portal, limit);
+}
+
+Result<> Executor::run(const PortalPtr& portal, std::uint64_t limit) {
+  const Command& command = portal->statement->command;
+  if (portal->rows && !is<command::Copy>(command)) return send_rows(*portal, limit);
+  if (std::exchange(portal->has_run, true) && !is<command::Empty>(command))
+    return refuse("object_not_in_prerequisite_state", "the portal has run already");
+  return std::visit(
+      [&](const auto& one) {
+        if constexpr (requires { act(one); }) {
+          return act(one);
+        } else {
+          return act(one, portal, limit);
+        }
+      },
+      command);
+}
+
+// As in PostgreSQL, a portal that meets its limit is suspended even if no row is left.
+Result<> Executor::send_rows(Portal& portal, std::uint64_t limit) {
+  const std::uint64_t count = std::min(portal.rows->left(), limit == 0 ? UINT64_MAX : limit);
+  output_.add(portal.rows->take(count));
+  if (limit != 0 && count == limit) return output_.message('s'), Result<>();
+  const Command& command = portal.statement->command;
+  if (is<command::Show>(command)) return complete("SHOW");
+  return complete(fmt::format("{} {}", is<command::Fetch>(command) ? "FETCH" : "SELECT", count));
+}
+
+Result<> Executor::complete(std::string_view tag) {
+  output_.message('C').text(tag);
+  return {};
+}
+
+void Executor::sync() {
+  if (transaction_.status() == Transaction::Status::idle) end_transaction(/*commits=*/true);
+}
+
+void Executor::fail() {
+  inquiry_.reset();
+  then_ = nullptr;
+  transaction_.fail();
+}
+
+void Executor::end_transaction(bool commits) {
+  const bool lasts = commits && transaction_.status() != Transaction::Status::failed;
+  std::erase_if(portals_, [lasts](const auto& entry) {
+    Portal& portal = *entry.second;
+    if (lasts && portal.life == Portal::Life::past_a_commit) portal.life = Portal::Life::session;
+    return portal.life != Portal::Life::session;
+  });
+  transaction_.end(commits);
+}
+
+// ---- Calls
+
+Inquiry Executor::inquiry_of(const Statement& statement) const {
+  Inquiry inquiry{*query_of(statement.command), session_, statement.parameter_types};
+  inquiry.session.settings = transaction_.settings();
+  return inquiry;
+}
+
+Result<> Executor::ask(Inquiry inquiry, Fn<Result<>(Reply)> then) {
+  inquiry_ = std::move(inquiry);
+  then_ = std::move(then);
+  return {};
+}
+
+Result<> Executor::resume(Reply reply) { return std::exchange(then_, nullptr)(std::move(reply)); }
+
+Result<> Executor::with_description(const std::shared_ptr<Statement>& statement, Then then) {
+  if (query_of(statement->command) == nullptr) {
+    std::ranges::replace(statement->parameter_types, 0U, oid::kText);
+    return then();
+  }
+  Inquiry inquiry = inquiry_of(*statement);
+  inquiry.only_describes = true;
+  return ask(std::move(inquiry), [statement, then = std::move(then)](Reply reply) mutable {
+    statement->fields = std::move(reply.description.fields);
+    reply.description.parameter_types.resize(statement->parameter_types.size(), oid::kText);
+    statement->parameter_types = std::move(reply.description.parameter_types);
+    return then();
+  });
+}
+
+Result<> Executor::with_rows(const PortalPtr& portal, Then then) {
+  if (portal->rows) return then();
+  const Statement& statement = *portal->statement;
+  Inquiry inquiry = inquiry_of(statement);
+  inquiry.parameters = portal->parameters;
+  inquiry.formats = portal->formats;
+  if (const auto* const copy = std::get_if<command::Copy>(&statement.command)) {
+    inquiry.copy = copy->format;
+  } else if (statement.fields) {
+    std::ranges::transform(*statement.fields, std::back_inserter(inquiry.promised_types), &Field::type);
+  }
+  return ask(std::move(inquiry), [this, portal, then = std::move(then)](Reply reply) mutable -> Result<> {
+    TH_TRY(keep_rows(*portal, std::move(reply)));
+    return then();
+  });
+}
+
+Result<> Executor::keep_rows(Portal& portal, Reply reply) {
+  Holdings::Part memory = TH_TRY(holdings_.take(reply.messages.size()));
+  portal.rows.emplace(std::move(reply), std::move(memory));
+  return {};
+}
+
+}  // namespace th::pgwire
