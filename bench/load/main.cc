@@ -47,8 +47,14 @@ void add_target_options(CLI::App& app, Arguments& args) {
   Target& target = args.setup.target;
   app.add_option("--dir", args.dir, "Folder of a local cluster")->check(CLI::ExistingDirectory);
   app.add_option("--through", args.through, "With --dir, send only to these nodes")->delimiter(',');
-  app.add_option("--url", target.urls, "Nodes, separated by commas")->delimiter(',')->envname("TALLYHOST_URL");
-  app.add_option("--token", target.token, "Bearer token")->envname("TALLYHOST_TOKEN");
+  CLI::Option* url = app.add_option("--url", target.urls, "Nodes, separated by commas [$TALLYHOST_URL]");
+  CLI::Option* token = app.add_option("--token", target.token, "Bearer token [$TALLYHOST_TOKEN]");
+  url->delimiter(',');
+  // The commands share these values, so one that was not called must not fill them from the environment.
+  app.preparse_callback([url, token](size_t /*arguments*/) {
+    url->envname("TALLYHOST_URL");
+    token->envname("TALLYHOST_TOKEN");
+  });
   app.add_option("--ca", target.ca_file, "Certificate authority for https")->check(CLI::ExistingFile);
   app.add_option("--state", args.setup.state_file, "What the cluster holds [tallybench.json, in --dir if given]");
   app.add_option("--json", args.json_file, "Also write the results to this file");
