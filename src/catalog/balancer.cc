@@ -22,6 +22,10 @@ Balancer::Balancer(const Catalog& catalog, const std::vector<NodeId>& holders, s
       size_bytes_(size_bytes),
       width_(std::min(width, holders.size())),
       most_in_zone_(catalog.zone_share(holders, width)) {
+  if (const std::uint64_t total_bytes = std::reduce(size_bytes.begin(), size_bytes.end()); total_bytes > 0) {
+    mean_group_bytes_ = total_bytes / size_bytes.size() + 1;
+    giant_bytes_ = total_bytes * width_ / std::max<std::size_t>(holders.size(), 1) / 3;
+  }
   std::map<std::string_view, std::size_t> zones;
   for (const NodeId id : holders) {
     const NodeInfo& node = catalog.nodes.at(id);
@@ -36,6 +40,11 @@ Balancer::Balancer(const Catalog& catalog, const std::vector<NodeId>& holders, s
       }
     }
   }
+}
+
+std::size_t Balancer::count_of(std::size_t group) const {
+  const bool is_giant = size_of(group) > std::max({giant_bytes_, mean_group_bytes_, kSizeSlackBytes});
+  return is_giant ? size_of(group) / mean_group_bytes_ : 1;
 }
 
 bool Balancer::fits(std::size_t group, const Holder& to, NodeId from) const {
@@ -64,12 +73,14 @@ void Balancer::add(std::size_t group, Holder& to) {
   }
   groups_[group].push_back(to.id);
   to.groups.insert(group);
+  to.count += count_of(group);
   to.size_bytes += size_of(group);
 }
 
 void Balancer::remove(std::size_t group, Holder& from) {
   std::erase(groups_[group], from.id);
   from.groups.erase(group);
+  from.count -= count_of(group);
   from.size_bytes -= size_of(group);
   for (const NodeId member : groups_[group]) {
     if (--from.peers[member] == 0) from.peers.erase(member);
@@ -97,12 +108,12 @@ void Balancer::balance_replicas() {
 
 void Balancer::fill(std::size_t group) {
   const auto cost = [&](const Holder& to) {
-    return std::tuple(to.full, to.groups.size(), new_peers(group, to), to.size_bytes);
+    return std::tuple(to.full, to.count, new_peers(group, to), to.size_bytes);
   };
   while (groups_[group].size() < width_) {
     Holder* best = nullptr;
     for (auto& [id, holder] : holders_) {
-      if (best != nullptr && !best->full && holder.groups.size() > best->groups.size()) continue;
+      if (best != nullptr && !best->full && holder.count > best->count) continue;
       if (fits(group, holder) && (best == nullptr || cost(holder) < cost(*best))) best = &holder;
     }
     TH_CHECK(best != nullptr);  // most_in_zone_ leaves room for width_ replicas.
@@ -116,7 +127,7 @@ void Balancer::even_counts() {
   for (auto& [id, holder] : holders_) fullest_first.push_back(&holder);
   std::set<NodeId> stuck;  // Zones keep these from taking any more.
   for (bool moved = true; moved;) {
-    std::ranges::sort(fullest_first, {}, [](const Holder* one) { return std::pair(~one->groups.size(), one->id); });
+    std::ranges::sort(fullest_first, {}, [](const Holder* one) { return std::pair(~one->count, one->id); });
     moved = false;
     for (auto to = fullest_first.rbegin(); to != fullest_first.rend() && !moved; ++to) {
       if ((*to)->full || stuck.contains((*to)->id)) continue;
@@ -131,11 +142,11 @@ bool Balancer::take_one(Holder& to, const std::vector<Holder*>& fullest_first) {
   std::size_t best_group = 0;
   std::pair<std::size_t, std::uint64_t> best_cost;  // Peers gained and kept, then the miss of a fair size.
   for (Holder* from : fullest_first) {
-    const std::size_t count = from->groups.size();
-    if (count < to.groups.size() + 2 || (best_from != nullptr && count < best_from->groups.size())) break;
-    const std::uint64_t fair_bytes =
-        (std::max(from->size_bytes, to.size_bytes) - to.size_bytes) / (count - to.groups.size());
+    const std::size_t count = from->count;
+    if (count < to.count + 2 || (best_from != nullptr && count < best_from->count)) break;
+    const std::uint64_t fair_bytes = (std::max(from->size_bytes, to.size_bytes) - to.size_bytes) / (count - to.count);
     for (const std::size_t group : from->groups) {
+      if (count_of(group) > 1) continue;
       const std::pair cost(new_peers(group, to, from->id) + kept_peers(group, *from),
                            distance(size_of(group), fair_bytes));
       if ((best_from == nullptr || cost < best_cost) && fits(group, to, from->id)) {
@@ -159,8 +170,6 @@ bool Balancer::swap_for_size() {
   std::ranges::sort(lightest_first, {}, [](const Holder* one) { return std::pair(one->size_bytes, one->id); });
   Holder& heavy = *lightest_first.back();
   if (heavy.size_bytes <= total_bytes / holders_.size() * 6 / 5 + kSizeSlackBytes) return false;
-  // A larger group would only make the next node heavy, and is the dearest to copy. Its neighbours move instead.
-  const std::uint64_t giant_bytes = total_bytes / holders_.size() / 3;
 
   for (Holder* light : lightest_first) {
     if (light->full || heavy.full) continue;
@@ -168,7 +177,7 @@ bool Balancer::swap_for_size() {
     std::uint64_t best_miss = gap / 2 - gap / 100;  // A trade must be worth its two moves.
     std::optional<std::pair<std::size_t, std::size_t>> best;
     for (const std::size_t large : heavy.groups) {
-      if (size_of(large) > giant_bytes || !fits(large, *light, heavy.id)) continue;
+      if (size_of(large) > giant_bytes_ || !fits(large, *light, heavy.id)) continue;
       for (const std::size_t small : light->groups) {
         const std::uint64_t miss = distance(size_of(large), size_of(small) + gap / 2);
         if (miss >= best_miss || !fits(small, heavy, light->id)) continue;

@@ -9,6 +9,9 @@ namespace th {
 
 // Spreads a run of groups over a set of nodes, changing as little as it can. In order of importance: no zone holds
 // more of a group than it must, counts are even, each node has few peers, and bytes are even.
+//
+// A *giant* is a group with over a third of a mean node's bytes. It would only make the next node heavy, and is the
+// dearest to copy, so it stays. It counts as so many mean groups, and its neighbours leave.
 class Balancer {
  public:
   // Edits `groups` in place. Each is to have `width` replicas, or one on every holder. `size_bytes` may be empty.
@@ -28,12 +31,14 @@ class Balancer {
     std::size_t zone = 0;
     bool full = false;
     std::set<std::size_t> groups;
+    std::size_t count = 0;                // Of those, with each giant as several.
     std::map<NodeId, std::size_t> peers;  // How many groups it shares with each.
     std::uint64_t size_bytes = 0;
   };
   using Led = std::map<NodeId, std::set<std::size_t>>;
 
   std::uint64_t size_of(std::size_t group) const { return group < size_bytes_.size() ? size_bytes_[group] : 0; }
+  std::size_t count_of(std::size_t group) const;
   // Whether `to` may join the group, in place of `from` if there is one.
   bool fits(std::size_t group, const Holder& to, NodeId from = {}) const;
   std::size_t new_peers(std::size_t group, const Holder& to, NodeId from = {}) const;
@@ -54,6 +59,8 @@ class Balancer {
   std::span<const std::uint64_t> size_bytes_;
   std::size_t width_;
   std::size_t most_in_zone_;
+  std::uint64_t mean_group_bytes_ = 0;
+  std::uint64_t giant_bytes_ = 0;
   std::map<NodeId, Holder> holders_;
 };
 

@@ -207,6 +207,8 @@ TEST(Placement, LeavesAPartitionThatWouldMakeAnyHostHeavy) {
   replan(catalog, options);
   EXPECT_TRUE(std::ranges::is_permutation(catalog.placement[kFirstPartitionGroup], holders));
   EXPECT_EQ(replan(catalog, options), 0);
+  const Counts replicas = count(catalog.placement, GroupKind::partition);
+  for (const NodeId holder : holders) EXPECT_LE(replicas.at(holder), 3) << "it is eleven of a mean host's twelve";
 }
 
 TEST(Moves, AreThrottledAndReachTheTarget) {

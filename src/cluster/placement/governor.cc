@@ -1,6 +1,8 @@
 #include "cluster/placement/governor.h"
 #include "cluster/membership/rescue_memory.h"
 
+#include <numeric>
+
 #include "base/check.h"
 #include "base/log.h"
 #include "catalog/placement.h"
@@ -18,9 +20,11 @@ constexpr Duration kFetchTimeout = 2s;
 constexpr Duration kLeastGap = 20ms;
 constexpr Duration kMovingGap = 250ms;
 constexpr Duration kReplanInterval = 10min;  // Sizes drift.
-constexpr Duration kStalledAfter = 2min;     // As are moves to a full disk.
-constexpr int kSweepsBeforePlan = 2;         // Nodes tend to come and go in batches.
-constexpr int kSweepsForNewLeaders = 4;      // To take over and fill their caches.
+// A load doubles the sizes far sooner, and the replicas are cheapest to move while they are small.
+constexpr std::uint64_t kGrowthWorthAPlan = 1_GiB;
+constexpr Duration kStalledAfter = 2min;  // As are moves to a full disk.
+constexpr int kSweepsBeforePlan = 2;      // Nodes tend to come and go in batches.
+constexpr int kSweepsForNewLeaders = 4;   // To take over and fill their caches.
 
 // Of a node's time. On one-core machines, what a node does not count (the log, flushes and the kernel) took the first,
 // and each move of a small replica the second. See journal/balance.md.
@@ -244,6 +248,7 @@ void Governor::weigh(const std::vector<Beat>& beats) {
   }
   std::optional<LeaderReview> review =
       leader_planner_.observe(context_.catalog.shared(), samples, liveness_.slow(), now);
+  if (total_stored_bytes() > 2 * planned_bytes_ + kGrowthWorthAPlan) plan_at_ = std::min(plan_at_, now);
   if (!review || planning_ || plan_due()) return;
   if (stages_.size() != 1 || stages_.front() != context_.catalog->placement) return;
   planning_ = true;
@@ -259,7 +264,13 @@ void Governor::weigh(const std::vector<Beat>& beats) {
       });
 }
 
+std::uint64_t Governor::total_stored_bytes() const {
+  const std::vector<std::uint64_t>& sizes = leader_planner_.stored_bytes();
+  return std::reduce(sizes.begin(), sizes.end());
+}
+
 void Governor::plan() {
+  planned_bytes_ = total_stored_bytes();
   PlanOptions options{context_.env.limits.coordinators, leader_planner_.stored_bytes(), leader_planner_.loads()};
   planning_ = true;
   stage_is_optional_ = false;

@@ -33,6 +33,7 @@ class Governor {
   void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples);
   void give_notice(Moves& moves, const std::vector<Beat>& beats);
   void weigh(const std::vector<Beat>& beats);
+  std::uint64_t total_stored_bytes() const;
   void plan();
   void advance();
   Govern decide(const Catalog& before, const std::vector<Beat>& beats);
@@ -65,7 +66,8 @@ class Governor {
   bool woken_ = false;
   Timer timer_;
 
-  Bytes roster_;  // What a plan depends on.
+  Bytes roster_;                     // What a plan depends on.
+  std::uint64_t planned_bytes_ = 0;  // Of all partitions, at the last plan.
   Instant plan_at_;
   bool planning_ = false;
   std::uint64_t plan_serial_ = 0;
