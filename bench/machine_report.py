@@ -1,5 +1,6 @@
 """Says where the time went, from the results and samples of bench/machines.py. Clocks must agree to about a second."""
 
+import itertools
 import json
 import statistics
 from collections import defaultdict
@@ -45,7 +46,7 @@ class Stretch:
 
     def growth_a_second(self, name: str) -> float:
         points = self.series(name)
-        growth = sum(max(0, after - before) for (_, before), (_, after) in zip(points, points[1:], strict=False))
+        growth = sum(max(0, after - before) for (_, before), (_, after) in itertools.pairwise(points))
         return growth / (points[-1][0] - points[0][0]) if len(points) > 1 else 0
 
 
@@ -138,8 +139,8 @@ def print_sums(machines: Sequence[Stretch], start_s: float) -> None:
             ready_s[str(machine)] = next(warm, float("inf")) - start_s
     if ready_s:
         print(f"  {len(ready_s)} hosts made sums, and had all after {quantiles(ready_s.values())} s")
-        for machine in sorted(ready_s, key=ready_s.__getitem__, reverse=True)[:NAMED]:
-            print(f"    after {ready_s[machine]:.0f} s: {machine}")
+        for host in sorted(ready_s, key=ready_s.__getitem__, reverse=True)[:NAMED]:
+            print(f"    after {ready_s[host]:.0f} s: {host}")
 
 
 def print_run(name: str, drivers: Sequence[Any], fleet: Fleet) -> None:
