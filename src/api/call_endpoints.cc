@@ -185,9 +185,9 @@ Fn<void(CallOutcome)> guard_replay(Env& env, abi::Request request, std::shared_p
   };
 }
 
-void send_limited_query(ApiParts& parts, CallRequest call, Fn<void(CallOutcome)> answer) {
+void send_limited_query(ApiParts& parts, CallRequest call, Fn<void(CallOutcome)> answer, Calls::GivenUp given_up) {
   if (call.idempotency_key) answer = guard_replay(parts.env, call.request, parts.cluster.catalog(), std::move(answer));
-  parts.calls.call(std::move(call), std::move(answer));
+  parts.calls.call(std::move(call), std::move(answer), std::move(given_up));
 }
 
 // Null if the token has been revoked.
@@ -201,14 +201,15 @@ const Rights* rights_in(const Catalog& catalog, const Caller& caller) {
 // fresh copy has the same rights. Otherwise the query is sent once more, with those.
 Fn<void(CallOutcome)> confirm_refusal(ApiParts& parts, const Exchange& exchange, CallRequest call,
                                       Fn<void(CallOutcome)> answer) {
-  auto judge = [&parts, caller = exchange.caller, due = *exchange.due, call = std::move(call)](
-                   CallOutcome refusal, Fn<void(CallOutcome)> done, const Result<>& fresh) mutable {
+  auto judge = [&parts, caller = exchange.caller, due = *exchange.due, given_up = exchange.request.given_up,
+                call = std::move(call)](CallOutcome refusal, Fn<void(CallOutcome)> done,
+                                        const Result<>& fresh) mutable {
     if (!fresh) refusal.result = std::unexpected(fresh.error());
     const Rights* rights = fresh ? rights_in(*parts.cluster.catalog(), caller) : nullptr;
     if (rights == nullptr || query::spell_readable(*rights) == call.request.caller) return done(std::move(refusal));
     call.request.caller = query::spell_readable(*rights);
     call.deadline_us = std::max(due - parts.env.loop.now(), Duration{}).count();
-    send_limited_query(parts, std::move(call), std::move(done));
+    send_limited_query(parts, std::move(call), std::move(done), given_up);
   };
   return [&parts, due = *exchange.due, judge = std::move(judge),
           answer = std::move(answer)](CallOutcome outcome) mutable {
@@ -233,10 +234,12 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
     const Counts counts = counts_for(caller, service, outcome);
     respond(render_outcome(std::move(outcome), took, counts));
   };
-  if (call->service != query::kService || exchange.caller.may(Need::read, "*"))
-    return parts.calls.call(*std::move(call), std::move(answer));
+  if (call->service != query::kService) return parts.calls.call(*std::move(call), std::move(answer));
+  // A query may have a minute, so it ends when its caller has gone.
+  const Calls::GivenUp& given_up = exchange.request.given_up;
+  if (exchange.caller.may(Need::read, "*")) return parts.calls.call(*std::move(call), std::move(answer), given_up);
   answer = confirm_refusal(parts, exchange, *call, std::move(answer));
-  send_limited_query(parts, *std::move(call), std::move(answer));
+  send_limited_query(parts, *std::move(call), std::move(answer), given_up);
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ namespace th {
 namespace {
 
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
+constexpr Duration kCancelPoll = 100ms;
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
 // The kernel dates a request by its tick. A refusal that came that much before the client's deadline would be retried.
@@ -71,7 +72,7 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
   bus.on<Refusing>([](NodeId /*from*/, const Refusing& /*refusing*/) {});
 }
 
-void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
+void Calls::call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_up) {
   const Instant now = env_.loop.now();
   const Duration time_left(request.deadline_us);
   auto [flow, route] = find_route(request);
@@ -91,6 +92,8 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done) {
                            request.service == query::kService);
   const std::uint32_t lot = lot_of(request, env_.loop);
   const Number number = ++last_number_;
+  if (given_up && !request.idempotency_key && env_.level >= CancelCall::kLevel)
+    cancel_once(number, std::move(given_up));
   enter(number, {.message = {.wish = StartCall{std::move(request)}},
                  .deadline = now + time_left,
                  .done = std::move(done),
@@ -325,6 +328,18 @@ void Calls::give_up(Number number) {
     return fail(Code::deadline, "slow_coordinator", "node {} did not answer in time", pending.asked.to).error();
   }();
   finish(number, unstarted(group, std::move(error), pending.route));
+}
+
+void Calls::cancel_once(Number number, GivenUp given_up) {
+  env_.loop.start_timer(kCancelPoll, [this, number, given_up = std::move(given_up)]() mutable {
+    const auto found = pending_.find(number);
+    if (found == pending_.end()) return;
+    if (!*given_up) return cancel_once(number, std::move(given_up));
+    const Pending& pending = found->second;
+    if (const auto* const start = std::get_if<StartCall>(&pending.message.wish); start != nullptr && pending.asked.to)
+      bus_.send(pending.asked.to, CancelCall{start->forwarding});
+    finish(number, unstarted(pending.message.group, cancelled_call(), pending.route));
+  });
 }
 
 void Calls::finish(Number number, CallOutcome&& outcome) {

@@ -24,8 +24,9 @@ class Calls {
   Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordinator& coordinator);
 
   // Calls `done` by the deadline, or for a held refusal just after it. The caller has checked that the principal may
-  // call the service.
-  void call(CallRequest request, Fn<void(CallOutcome)> done);
+  // call the service. Once `given_up` is set, a call without a key is soon cancelled, also on its hosts.
+  using GivenUp = std::shared_ptr<const std::atomic<bool>>;
+  void call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_up = nullptr);
   // The caller checks that the reader may see it, and only then whether it is a tombstone.
   void read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout = {});
 
@@ -92,6 +93,7 @@ class Calls {
   void review_tries();
   void give_up_at(Number number, Pending& pending, Instant at);
   void give_up(Number number);
+  void cancel_once(Number number, GivenUp given_up);
   void finish(Number number, CallOutcome&& outcome);
 
   Env& env_;

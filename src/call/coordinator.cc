@@ -29,6 +29,10 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
       refusals_(Admission::refusals(env, "running_calls")) {
   detour::serve<ToCoordinator>(
       bus, [this](NodeId, ToCoordinator message, Respond respond) { serve(std::move(message), std::move(respond)); });
+  bus.on<CancelCall>([this](NodeId /*from*/, const CancelCall& cancel) {
+    const auto found = unkeyed_.find(cancel.forwarding);
+    if (const auto execution = found != unkeyed_.end() ? found->second.execution.lock() : nullptr) execution->cancel();
+  });
   replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (kind_of(group) == GroupKind::results) env_.loop.post([this, group] { open_term(group); });
   });
@@ -89,7 +93,7 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
         respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});
-  if (!key) unkeyed_.try_emplace(forwarding);
+  if (!key) unkeyed_[forwarding].execution = execution;
   count_calls(+1);
   executing_.insert(id);
   execution->start();

@@ -53,6 +53,7 @@ class Coordinator {
   struct Unkeyed {
     std::vector<Respond> repeats;
     std::optional<CallId> stored;
+    std::weak_ptr<Execution> execution;
   };
   struct Terms {
     Term open;  // The latest in which this node, as leader, had applied all entries of earlier leaders.

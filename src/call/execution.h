@@ -56,6 +56,9 @@ class Execution : public std::enable_shared_from_this<Execution> {
 
   // `done` may be called from inside.
   void start();
+  void cancel() {
+    if (done_) finish(std::unexpected(cancelled_call()));
+  }
   // Whether the key turned out to be free, so that it now belongs to this request.
   bool owns_key() const { return key_free_at_.has_value(); }
 

@@ -35,6 +35,15 @@ struct ToCoordinator {
   std::variant<StartCall, CallId, ReadPiece> wish;  // An id asks for its stored result.
 };
 
+// No one waits for this call without a key any more. If the message is lost, the call runs to its end.
+struct CancelCall {
+  static constexpr MessageKind kKind{410, Lane::calls};
+  static constexpr Level kLevel = 3;
+  Forwarding forwarding;
+};
+
+inline Error cancelled_call() { return {Code::bad_request, "cancelled", "the caller has stopped waiting"}; }
+
 // Nodes of 0.8.0 tell each other which calls they refuse. It is passed over.
 struct Refusing {
   static constexpr MessageKind kKind{401, Lane::calls};

@@ -131,6 +131,27 @@ def test_a_statement_that_waits_can_be_cancelled_or_time_out(start_cluster: Star
         assert cancelled.outcome(COUNT) == limited.outcome(COUNT) == COUNTED
 
 
+def test_a_query_that_no_one_waits_for_stops_on_its_coordinator(start_cluster: StartCluster) -> None:
+    hour = {"longest_deadline": "1h", "give_up_host_after": "1h"}
+    cluster = start_cluster(nodes=3, replicas=1, gateways=1, limits=hour)
+    create_payments(cluster)
+
+    def running() -> float:
+        return cluster.metric("coordinator_running_calls", 4)
+
+    with session(cluster, 4) as wire:
+        assert wire.outcome(COUNT) == COUNTED
+        cluster.pause(3)
+        wire.socket.sendall(query(COUNT))
+        eventually(running)
+        wire.cancel()
+        eventually(lambda: not running())
+        with cluster.queued(4, "POST", "/v1/query", {"sql": COUNT}):
+            eventually(running)
+        eventually(lambda: not running())
+    cluster.resume(3)
+
+
 def test_a_failover_is_not_seen_and_no_write_is_missed(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     create_payments(cluster)

@@ -89,7 +89,7 @@ bool PgConnection::reserve_input() {
 void PgConnection::on_end(const Error& cause) {
   input_ended_ = true;
   if (lingers_ || cause.reason != "closed") return close();
-  // A client that has closed only its side gets its answers, though nothing is tried again for it.
+  // A client that has closed only its side still gets the answers that come quickly.
   if (given_up_) *given_up_ = true;
   turn_timer_.start(0us, [this] { go_on(); });
 }
