@@ -39,7 +39,8 @@ def create_payments(cluster: Cluster) -> None:
 def payments_as_sql() -> str:
     columns = ", ".join(f"{name} {kind}" for name, (_, kind) in COLUMNS.items())
     rows = ", ".join("(" + ", ".join("null" if cell is None else f"'{cell}'" for cell in row) + ")" for row in ROWS)
-    return f"create table payments ({columns}, primary key (id)); alter table payments alter ts set not null; insert into payments values {rows}"
+    table = f"create table payments ({columns}, primary key (id)); alter table payments alter ts set not null"
+    return f"{table}; insert into payments values {rows}"
 
 
 @contextlib.contextmanager
