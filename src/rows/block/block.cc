@@ -1,6 +1,7 @@
 #include "rows/block/block.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "env/disk_faults.h"
 #include "rows/block/block_cache.h"
 #include "rows/block/block_reader.h"
@@ -18,6 +19,11 @@ constexpr std::uint32_t kStripReadsInUse = 12;
 constexpr std::size_t kCountBytes = 16;  // make_shared puts the reference counts just before the object.
 
 thread_local std::uint64_t reads = 0;
+
+void prefetch_head(const void* part) {
+  constexpr std::size_t kHeadBytes = 112;
+  prefetch(static_cast<const std::byte*>(part) - kCountBytes, kCountBytes + kHeadBytes);
+}
 
 }  // namespace
 
@@ -119,13 +125,27 @@ std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {
   return slot->second.part;
 }
 
-void Block::prefetch_parts(std::span<const PartId> ids) const {
-  constexpr std::size_t kHeadBytes = 128;
+bool Block::find_all(std::span<const PartId> ids, std::span<std::shared_ptr<const void>> parts) const {
+  absl::InlinedVector<Slot*, 16> slots;
   const std::lock_guard lock(mutex_);
   for (const PartId id : ids) parts_.prefetch(id);
   for (const PartId id : ids) {
-    if (const auto slot = parts_.find(id); slot != parts_.end())
-      rows::prefetch(static_cast<const std::byte*>(slot->second.part.get()) - kCountBytes, kCountBytes + kHeadBytes);
+    const auto slot = parts_.find(id);
+    if (slots.emplace_back(slot != parts_.end() ? &slot->second : nullptr)) prefetch_head(slot->second.part.get());
+  }
+  for (std::size_t at = 0; at < slots.size(); ++at) {
+    if (slots[at] == nullptr) continue;
+    slots[at]->used = true;
+    parts[at] = slots[at]->part;
+  }
+  return !contains(slots, nullptr);
+}
+
+void Block::prefetch_parts(std::span<const PartId> ids) const {
+  const std::lock_guard lock(mutex_);
+  for (const PartId id : ids) parts_.prefetch(id);
+  for (const PartId id : ids) {
+    if (const auto slot = parts_.find(id); slot != parts_.end()) prefetch_head(slot->second.part.get());
   }
 }
 

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kTrialOneIn = 4;
 // A map takes 4 KiB, so an eighth of the default cache maps six columns of 600 million rows.
 constexpr std::uint64_t kMapsOneIn = 8;
+// An eighth of the default cache holds 2,500 groups with all the columns of a ledger.
+constexpr std::uint64_t kGroupsOneIn = 8;
 // Settled entries that nothing used while pages of this many times the cache went through make room for those pages,
 // down to half of the cache. That is ten seconds or more of decoding at the default size.
 constexpr std::uint64_t kCachefulsBetweenReviews = 16;
@@ -90,11 +92,13 @@ void BlockCache::admit(std::weak_ptr<const Block> block) {
 
 void BlockCache::admit(const Block& block, PartId part, std::size_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  (part.kind == PartKind::map ? maps_ : on_trial_).push({block.weak_from_this(), part, size_bytes});
+  Queue& queue = part.kind == PartKind::map ? maps_ : part.kind == PartKind::group ? groups_ : on_trial_;
+  queue.push({block.weak_from_this(), part, size_bytes});
 }
 
 BlockCache::Queue& BlockCache::choose_queue(bool last_resort) {
   if (maps_.part_bytes > capacity_bytes_ / kMapsOneIn) return maps_;
+  if (groups_.part_bytes > capacity_bytes_ / kGroupsOneIn) return groups_;
   if (last_resort || settled_.entries.empty()) return on_trial_;
   if (tried_bytes_ > capacity_bytes_ * kCachefulsBetweenReviews) {
     tried_bytes_ = 0;
@@ -118,19 +122,23 @@ void BlockCache::make_room() {
     return maps_.part_bytes > capacity_bytes_ / kColumnOverItsMap &&
            on_trial_.part_bytes > capacity_bytes_ / kOutgrownTrialOneIn;
   };
-  if (used_bytes_ <= capacity_bytes_ && !tries_in_vain()) return;
+  const auto is_full = [this] {
+    return used_bytes_ > capacity_bytes_ || groups_.part_bytes > capacity_bytes_ / kGroupsOneIn;
+  };
+  if (!is_full() && !tries_in_vain()) return;
   std::unique_lock lock(mutex_);
   // Enough for every entry to lose its mark and then go. Pinned ones would keep it going for ever.
-  std::size_t steps = 2 * (on_trial_.entries.size() + settled_.entries.size() + maps_.entries.size());
-  for (; steps > 0 && (used_bytes_ > capacity_bytes_ || tries_in_vain()); --steps) {
-    Queue& queue = used_bytes_ > capacity_bytes_ ? choose_queue(steps <= on_trial_.entries.size()) : on_trial_;
+  std::size_t steps =
+      2 * (on_trial_.entries.size() + settled_.entries.size() + maps_.entries.size() + groups_.entries.size());
+  for (; steps > 0 && (is_full() || tries_in_vain()); --steps) {
+    Queue& queue = is_full() ? choose_queue(steps <= on_trial_.entries.size()) : on_trial_;
     if (queue.entries.empty()) return;
     Entry entry = queue.pop();
     if (&queue == &on_trial_) tried_bytes_ += entry.size_bytes;
     lock.unlock();
     const bool gone = try_evict(entry);
     lock.lock();
-    if (!gone) (&queue == &maps_ ? maps_ : settled_).push(std::move(entry));
+    if (!gone) (&queue == &on_trial_ ? settled_ : queue).push(std::move(entry));
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -19,12 +20,13 @@ class Block;
 
 // Bounds the memory of a node's CachedBlocks and parts of blocks. A hit never comes here: it only leaves a mark of use.
 //
-// What it holds waits in three queues. When room is needed, the entry at the head of one is evicted, unless it has a
+// What it holds waits in four queues. When room is needed, the entry at the head of one is evicted, unless it has a
 // mark, which sends it round again:
 //   - New pages are on trial. They take all free room and give it up first, down to a quarter of the cache. Long scans
 //     leave no marks, since those that go through a table side by side read each page many times and then never again.
 //   - CachedBlocks are settled, and so is a page that ends its trial with a mark.
 //   - Maps of strips are small and dear to make, so they keep up to an eighth of the cache whatever else happens.
+//   - So do groups of rows, which come in only when a second call wants them.
 // Safe from any thread.
 class BlockCache {
  public:
@@ -34,6 +36,11 @@ class BlockCache {
   void admit(std::weak_ptr<const Block> block);
   // For a part whose memory is counted already.
   void admit(const Block& block, PartId part, std::size_t size_bytes);
+  // Remembers about as many names as there is room for groups. It may err either way.
+  void note_wanted(std::uint64_t name) { wanted_[name % wanted_.size()].store(name >> 32, std::memory_order_relaxed); }
+  bool was_wanted(std::uint64_t name) const {
+    return wanted_[name % wanted_.size()].load(std::memory_order_relaxed) == name >> 32;
+  }
   // Counts memory, and evicts if there is too much.
   void charge(std::uint64_t size_bytes);
   void refund(std::uint64_t size_bytes);
@@ -87,6 +94,8 @@ class BlockCache {
   Queue on_trial_;
   Queue settled_;
   Queue maps_;
+  Queue groups_;
+  std::array<std::atomic<std::uint32_t>, 4096> wanted_{};
   std::uint64_t tried_bytes_ = 0;  // Of the pages whose trial ended since the settled entries were last due for review.
   std::size_t reviews_due_ = 0;
   OpenFiles open_files_;

@@ -28,6 +28,7 @@ Result<> PageWalk::fetch(const Block& block, Run rows, Range window, std::span<c
   summary_ = &block.summary();
   reader_ = std::make_unique<BlockReader>(block, Caching::off, &misses);
   is_cut_ = true;
+  reader_->prefetch_maps(positions);
   const auto [inner, outer] = TH_TRY(reader_->locate(window));
   rows = rows & outer;
   if (rows.size() == 0) return {};

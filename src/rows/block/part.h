@@ -13,6 +13,7 @@ enum class PartKind : std::uint8_t {
   dictionary,  // An OwnedColumn, like the next two. With the index 1, its strings are in a Lexicon if they fit.
   page,
   strip,      // Of the order column.
+  group,      // An OwnedColumn too, of kGroupRows.
   key_ranks,  // A Range for each strip of a column of the primary key.
   dead_keys,  // A DeadKeys::Latest.
 };

@@ -6,24 +6,29 @@
 
 namespace th::rows {
 
+// Where the ends of windows keep falling, the cache holds the rows decoded, in *groups* of this many.
+inline constexpr std::uint32_t kGroupRows = 4 * kStripRows;
+
 // Some rows of one block or memory table, for a scan that knows all its rows before it begins. What it points to
 // outlives it.
 struct Portion {
   // Reads these columns, without waiting. It is of use only if no read missed. A portion that was not fetched is read
   // during its scan, which then waits for the disk.
   Result<> fetch(std::span<const std::uint32_t> positions, Misses& misses);
+  // If fetch() went to the file, the name by which BlockCache::note_wanted() has the next one keep its groups.
+  std::optional<std::uint64_t> uncached_name() const;
 
   const Block* block = nullptr;  // Exactly one of these two is set.
   const MemoryTable* memory = nullptr;
   Run rows;                           // Not empty.
   Range window = Range::all();        // Only those of them whose order is in it,
   const RowSet* dead = nullptr;       // and that are not among these.
-  bool is_wide = false;               // The block covers much of its table's range.
   std::uint64_t* selected = nullptr;  // If set, the scan adds the rows that it selects.
 
-  // What was fetched is in one of these.
+  // What was fetched is in one of these. The first is set beforehand, for a block that is to be cached whole.
   std::shared_ptr<CachedBlock> whole;
-  PageWalk pages;
+  absl::InlinedVector<std::shared_ptr<const void>, 6> groups;  // OwnedColumns, by group and then by position.
+  std::unique_ptr<PageWalk> pages;
 };
 
 }  // namespace th::rows

@@ -197,6 +197,7 @@ void RowSelector::leave() {
   key_column_ = nullptr;
   order_column_ = nullptr;
   dead_ = nullptr;
+  first_row_ = 0;
 }
 
 std::shared_ptr<const void> RowSelector::owner() const {
@@ -220,20 +221,36 @@ void RowSelector::enter_stretch() {
 Result<> RowSelector::enter_portion() {
   leave();
   Portion& portion = portions_due_.front();
-  portions_due_ = portions_due_.subspan(1);
   dead_ = portion.dead;
   selected_ = portion.selected;
   window_ = portion.window;
+  if (!portion.groups.empty()) {
+    enter_group(portion);
+    return {};
+  }
+  portions_due_ = portions_due_.subspan(1);
   if (portion.memory != nullptr) {
     enter_memory(*portion.memory, Range::all(), portion.rows);
   } else if (portion.whole) {
     return enter_whole_columns(*portion.block, std::move(portion.whole), portion.rows, window_);
-  } else if (portion.pages.is_open()) {
-    pages_ = std::move(portion.pages);
+  } else if (portion.pages) {
+    pages_ = std::move(*portion.pages);
   } else {
     return pages_.open(*portion.block, portion.rows, window_, Caching::off);
   }
   return {};
+}
+
+// Takes the last of its groups off the portion.
+void RowSelector::enter_group(Portion& portion) {
+  TH_PROBE("rows_group");
+  const std::uint32_t earlier = (portion.rows.end - 1) / kGroupRows - portion.rows.begin / kGroupRows;
+  for (std::size_t at = 0; at < views_.size(); ++at)
+    views_[at] = &static_cast<const OwnedColumn*>(portion.groups[earlier * views_.size() + at].get())->view();
+  first_row_ = (portion.rows.end - 1) / kGroupRows * kGroupRows;
+  runs_.push_back({std::max(portion.rows.begin, first_row_) - first_row_, portion.rows.end - first_row_});
+  portion.rows.end = first_row_;
+  if (earlier == 0) portions_due_ = portions_due_.subspan(1);
 }
 
 void RowSelector::enter_memory() {
@@ -329,7 +346,7 @@ bool RowSelector::apply_filters(Run run) {
     if (count_mask(run.size(), mask) == 0) return true;
   }
   if (order_column_ != nullptr) keep_inside(*order_column_, run, window_, mask);
-  const std::uint32_t first_row = pages_.is_open() ? pages_.first_row() : 0;
+  const std::uint32_t first_row = pages_.is_open() ? pages_.first_row() : first_row_;
   if (dead_ != nullptr) dead_->clear_from({first_row + run.begin, first_row + run.end}, mask);
   if (thinned) keyed_.thin(run, mask);
   keep_passing(views_.data(), run, mask);

@@ -88,6 +88,7 @@ class RowSelector {
   Result<bool> next_run();
   void enter_stretch();
   Result<> enter_portion();
+  void enter_group(Portion& portion);
   void enter_memory();
   void enter_memory(const MemoryTable& table, Range orders, Run rows);
   void leave();
@@ -127,6 +128,7 @@ class RowSelector {
   const ColumnView* key_column_ = nullptr;           // Set if each row's key must be checked.
   const Packed* order_column_ = nullptr;             // Set if each row must be checked against the window.
   const RowSet* dead_ = nullptr;
+  std::uint32_t first_row_ = 0;  // In its block, of the current group.
   std::vector<Run> runs_;      // Still to read here, none empty.
   std::uint32_t fetched_ = 0;  // The row of the current run up to which the CPU was asked to fetch.
   std::vector<std::uint32_t> few_rows_;

@@ -31,6 +31,7 @@ Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const
   for (const auto& block : removed) {
     if (with_small && is_summed(*block, block_rows)) add_block(*block, /*in_memory=*/true);
   }
+  for (Entry& entry : entries_) entry.is_apart = true;
   std::vector<std::uint64_t> stretches;
   for (const Stretches::Blocks& blocks : grouped.stretches | std::views::reverse) {
     for (const rows::Segment* block : blocks | std::views::reverse) add_block(*block->block, /*in_memory=*/false);

@@ -16,6 +16,7 @@ class Agenda {
     std::vector<std::uint64_t> members;
     const rows::Block* block = nullptr;
     bool in_memory = false;  // It is too small or short-lived for a file.
+    bool is_apart = false;   // A block that is in no stretch.
   };
 
   // Small blocks, and the `removed` ones, have entries only `with_small`.

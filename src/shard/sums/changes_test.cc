@@ -129,9 +129,7 @@ Counts drain(Edges& edges) {
 
 // As a reader of sums does: the inner rows count whatever their times are.
 void add_window(Edges& edges, Edges::Tag tag, const rows::Block& block, const Delta::Term& term, Range window) {
-  const auto located = edges.locate(block, window).value();
-  if (!located) return;
-  const auto [inner, outer] = *located;
+  const auto [inner, outer] = edges.locate(block, window).value();
   edges.add(tag, block, term.rows & rows::Run{outer.begin, inner.begin}, window, term.dead);
   edges.add(tag, block, term.rows & inner, Range::all(), term.dead);
   edges.add(tag, block, term.rows & rows::Run{inner.end, outer.end}, window, term.dead);

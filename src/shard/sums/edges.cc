@@ -1,14 +1,15 @@
 #include "shard/sums/edges.h"
 
 #include "base/check.h"
+#include "base/limits.h"
+#include "rows/block/block_cache.h"
+#include "rows/column/search.h"
 
 namespace th::sums {
 namespace {
 
 // About 8 MiB of a ledger's columns.
 constexpr std::uint64_t kMostFetchedRows = 1 << 20;
-// In such a block a strip would be most of a window.
-constexpr std::uint32_t kMostRowsCutExactly = 8 * rows::kStripRows;
 // A block that covers this much of its table's range is cut by enough windows to be kept decoded.
 constexpr std::uint64_t kWideOneIn = 4;
 // Those of one partition: two edges in each of a few blocks, and the memory table.
@@ -16,7 +17,18 @@ constexpr std::size_t kUsualPortions = 8;
 
 }  // namespace
 
+// Only now, so that an order's own rounds and tries do not count as a second call.
+Edges::~Edges() {
+  for (const std::uint64_t name : misses_.empty() ? std::span(uncached_) : std::span<std::uint64_t>())
+    cache_->note_wanted(name);
+}
+
 Result<> Edges::enter(const rows::TableVersion& version) {
+  if (cache_ == nullptr && !version.layout->segments.empty()) {
+    const rows::BlockHome& home = *version.layout->segments.back().block->home();
+    cache_ = home.cache.get();
+    block_rows_ = home.env.limits.block_rows;
+  }
   const auto& shape = version.layout->shape;
   wide_spread_ = shape->order ? version.layout->orders.spread() / kWideOneIn : UINT64_MAX;
   if (scan_ && &scan_->shape() == shape.get()) return {};
@@ -26,25 +38,41 @@ Result<> Edges::enter(const rows::TableVersion& version) {
   return {};
 }
 
-Result<std::optional<rows::Located>> Edges::locate(const rows::Block& block, rows::Range window) {
+// The newest rows, the late ones and the corrections are in a few blocks that most windows cut.
+std::shared_ptr<rows::CachedBlock> Edges::pin_if_busy(const rows::Block& block) const {
+  const rows::BlockSummary& summary = block.summary();
+  const bool is_busy = summary.order.spread() > wide_spread_ || summary.rows <= block_rows_ / 2;
+  if (summary.rows > block_rows_ / 16 && !(is_busy && block.cache().has_spare_room())) return nullptr;
+  std::shared_ptr<rows::CachedBlock> whole = block.pin();
+  whole->mark_scanned();
+  return whole;
+}
+
+Result<rows::Run> Edges::cut(const rows::Block& block, rows::Range window) {
+  const rows::BlockSummary& summary = block.summary();
+  const auto order = scan_->shape().order;
+  if (!order || window.contains(summary.order)) return rows::Run{0, summary.rows};
+  if (const auto whole = pin_if_busy(block))
+    return narrow(TH_TRY(whole->column(*order, misses_))->values, {0, summary.rows}, summary.order, window);
+  return rows::BlockReader(block, rows::Caching::on, &misses_).rows_within(window);
+}
+
+Result<rows::Located> Edges::locate(const rows::Block& block, rows::Range window) {
+  if (!window.overlaps(block.summary().order)) return rows::Located();
+  const Result<rows::Run> within = cut(block, window);
+  if (within) return rows::Located{*within, *within};
+  TH_TRY(rows::unless_missed(within));
   rows::BlockReader reader(block, rows::Caching::on, &misses_);
-  const auto exactly = [&]() -> Result<rows::Located> {
-    const rows::Run within = TH_TRY(reader.rows_within(window));
-    return rows::Located{within, within};
-  };
-  const bool is_small = block.summary().rows <= kMostRowsCutExactly;
-  if (!is_small && !window.contains(block.summary().order)) reader.prefetch_maps(scan_->positions());
-  const Result<rows::Located> located = is_small ? exactly() : reader.locate(window);
+  const Result<rows::Located> located = reader.locate(window);
   TH_TRY(rows::unless_missed(located));
   if (!located) TH_TRY(reader.ask_for_maps(scan_->positions()));
-  return located ? std::optional(*located) : std::nullopt;
+  return located.value_or(rows::Located());
 }
 
 void Edges::add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead) {
   TH_CHECK(rows.begin <= rows.end && rows.end <= block.summary().rows);
-  const rows::Range orders = block.summary().order;
-  if (rows.size() == 0 || !window.overlaps(orders)) return;
-  add(tag, {.block = &block, .rows = rows, .window = window, .dead = dead, .is_wide = orders.spread() > wide_spread_});
+  if (rows.size() == 0 || !window.overlaps(block.summary().order)) return;
+  add(tag, {.block = &block, .rows = rows, .window = window, .dead = dead, .whole = pin_if_busy(block)});
 }
 
 void Edges::add_memory(Tag tag, const rows::TableVersion& version, rows::Range window) {
@@ -71,6 +99,7 @@ Result<> Edges::fetch() {
       if (fetched_rows + portion.rows.size() > kMostFetchedRows) continue;
       fetched_rows += portion.rows.size();
       TH_TRY(portion.fetch(scan_->positions(), misses_));
+      if (const auto name = portion.uncached_name()) uncached_.push_back(*name);
     }
   }
   return {};

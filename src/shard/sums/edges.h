@@ -21,11 +21,12 @@ class Edges final : public RowSource {
 
   // Both outlive it. The input's filters apply to all rows, but for those that bound the order column.
   Edges(const ScanSpec& input, rows::Misses& misses) : input_(input), misses_(misses) {}
+  ~Edges() override;
 
   // Comes before the rows of each version, which outlives this. Fails if the table lacks a column.
   Result<> enter(const rows::TableVersion& version);
-  // It is exact in a small block. In others it reads nothing, once the block's map is cached. Nothing after a miss.
-  Result<std::optional<rows::Located>> locate(const rows::Block& block, rows::Range window);
+  // It is exact unless a read misses. It then tells what it can, so that the rows are asked for in the same round.
+  Result<rows::Located> locate(const rows::Block& block, rows::Range window);
   // Those of the rows whose order is in the window, but for `dead`, which may be null. The arguments outlive this.
   void add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead = nullptr);
   // The live rows of the memory table that are in the window.
@@ -49,11 +50,16 @@ class Edges final : public RowSource {
  private:
   using Group = std::vector<rows::Portion>;
 
+  std::shared_ptr<rows::CachedBlock> pin_if_busy(const rows::Block& block) const;
+  Result<rows::Run> cut(const rows::Block& block, rows::Range window);
   void add(Tag tag, rows::Portion portion);
 
   const ScanSpec& input_;
   rows::Misses& misses_;
   std::unique_ptr<rows::TableScan> scan_;
+  rows::BlockCache* cache_ = nullptr;  // These two are set once a version has had a block.
+  std::uint32_t block_rows_ = 0;
+  absl::InlinedVector<std::uint64_t, 16> uncached_;  // See Portion::uncached_name().
   std::vector<Group> groups_;      // By tag.
   std::uint64_t wide_spread_ = 0;  // In the version that was entered last.
   std::uint64_t listed_rows_ = 0;

@@ -55,14 +55,10 @@ void Reading::add_edge(std::size_t shard, const WindowPlan::Edge& edge) {
   tallied.listed_rows += edges_.listed_rows() - listed_rows;
 }
 
-Result<rows::Located> Reading::locate(const rows::Block& block, rows::Range window) {
-  return TH_TRY(edges_.locate(block, window)).value_or(rows::Located());
-}
-
 Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner) {
   const rows::TableVersion& table = *tables_[shard];
   TH_TRY(edges_.enter(table));
-  WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Reading::locate, this)));
+  WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Edges::locate, &edges_)));
   for (const WindowPlan::Edge& edge : plan.edges) add_edge(shard, edge);
   add_edge(shard, {.block = nullptr, .orders = window_, .role = Role::live});  // The memory table.
   charge(shard);
@@ -189,7 +185,7 @@ Result<PeakCells> Reading::settle_peaks() {
       add_edge(shard, edge);
       return read_edges();
     };
-    TH_TRY(search.search(*covers_[shard], family_, window_, *reader_, std::bind_front(&Reading::locate, this), scan));
+    TH_TRY(search.search(*covers_[shard], family_, window_, *reader_, std::bind_front(&Edges::locate, &edges_), scan));
     charge(shard);
   }
   return std::move(search).finish();

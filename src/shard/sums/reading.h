@@ -43,7 +43,6 @@ class Reading final : RowSource, EmitSink {
     Duration worked{};
   };
 
-  Result<rows::Located> locate(const rows::Block& block, rows::Range window);
   Edges::Tag tag_of(std::size_t shard, Role role) const;
   Result<WindowPlan> plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner);
   Result<> read_spans(std::size_t shard);

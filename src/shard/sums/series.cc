@@ -96,11 +96,6 @@ std::uint32_t append_extract(Bytes& out, std::span<const Totals> members, std::u
 
 }  // namespace
 
-void SumsFile::read_ahead() const {
-  if (!is_on_disk()) return;
-  if (const auto file = env_->disk.open(path_, FileSystem::Mode::read)) (*file)->will_read(0, size_bytes_);
-}
-
 Result<> Totals::add(const Totals& more) {
   rows += more.rows;
   add_to(sums, more.sums);
@@ -232,7 +227,7 @@ Result<SeriesReader::Piece> SeriesReader::read(const Series& series, std::uint64
                                                Bytes& buffer) {
   const SumsFile& from = *series.file;
   if (offset + size_bytes > from.size_bytes_) return damaged(series);
-  if (!from.is_on_disk() || size_bytes == 0)
+  if (from.has_image() || size_bytes == 0)
     return std::string_view(from.image_).substr(size_bytes == 0 ? 0 : offset, size_bytes);
   std::shared_ptr<File> file = from.open_.get();
   if (!file) file = files_.open(*from.env_, from.path_, {series.file, &from.open_}).value_or(nullptr);

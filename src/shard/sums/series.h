@@ -5,10 +5,10 @@
 #include <absl/container/node_hash_map.h>
 
 #include "rows/block/misses.h"
-#include "rows/block/open_files.h"
 #include "rows/column/packed.h"
 #include "shard/sums/cells.h"
 #include "shard/sums/large_sums.h"
+#include "shard/sums/sums_file.h"
 #include "shard/sums/top_cells.h"
 #include "shard/sums/top_extract.h"
 
@@ -16,33 +16,6 @@ namespace th::sums {
 
 // The reason of the error for a file of sums that cannot be read.
 inline constexpr const char* kDamagedSums = "damaged_sums";
-
-// Holds the series that one pass made of one node: a file, or its image in memory. Safe from any thread.
-class SumsFile {
- public:
-  explicit SumsFile(Bytes image) : size_bytes_(image.size()), image_(std::move(image)) {}
-  SumsFile(Env& env, std::string path, std::uint64_t number, std::uint64_t size_bytes)
-      : env_(&env), path_(std::move(path)), number_(number), size_bytes_(size_bytes) {}
-
-  bool is_on_disk() const { return env_ != nullptr; }
-  std::uint64_t number() const { return number_; }
-  std::uint64_t size_bytes() const { return size_bytes_; }
-  // Once a read has failed. Its series then count as missing, and are made again.
-  bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
-  // All of it is about to be read.
-  void read_ahead() const;
-
- private:
-  friend class SeriesReader;
-
-  Env* const env_ = nullptr;
-  const std::string path_;
-  const std::uint64_t number_ = 0;
-  const std::uint64_t size_bytes_;
-  const Bytes image_;
-  mutable rows::OpenFile open_;
-  mutable std::atomic<bool> is_damaged_ = false;
-};
 
 // Where a series lies in its file. Stored in the index.
 struct SeriesPlace {

@@ -150,6 +150,8 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
       state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
   }
   was_led_ = wish.is_led;
+  if (!version.layout->segments.empty()) cache_ = version.layout->segments[0].block->home()->cache;
+  if (cache_ && counters_.images.are_too_large(*cache_)) done_for_.reset();
   forget_coming(*version.layout, wish.purges);
   if (done_for_ == state) return Progress{.is_done = true};
   done_for_.reset();
@@ -185,6 +187,12 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
     publish(std::move(completed));
     ++unsaved_;
     progress.is_done = false;  // An earlier layout may now go.
+  }
+  std::optional<Index> adjusted =
+      progress.is_done && cache_ ? counters_.images.adjust(*index(), agenda, is_led, cache_) : std::nullopt;
+  if (adjusted) {
+    publish(*std::move(adjusted));
+    progress.is_done = false;
   }
   TH_TRY(save());
   if (next == nullptr) forget_pages(std::nullopt);
@@ -277,7 +285,8 @@ Result<std::shared_ptr<const SumsFile>> TableSums::store(Bytes bytes, const Agen
     file->forget_pages();
     cached_.emplace_back(entry.level, std::move(file));
   }
-  return std::make_shared<const SumsFile>(env_, path, number, bytes.size());
+  auto stored = std::make_shared<const SumsFile>(env_, path, number, bytes.size());
+  return is_led && cache_ ? counters_.images.offer(std::move(stored), std::move(bytes), entry, cache_) : stored;
 }
 
 // Files go first, so that a full disk cannot keep them. The index's sync of the folder makes that durable.

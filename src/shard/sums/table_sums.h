@@ -4,6 +4,7 @@
 
 #include "shard/sums/agenda.h"
 #include "shard/sums/cover.h"
+#include "shard/sums/images.h"
 #include "shard/sums/maker.h"
 
 namespace prometheus {
@@ -20,6 +21,7 @@ struct Counters {
   prometheus::Counter& making_s;
   std::atomic<Instant> made_at;           // When the latest series of a led partition were.
   std::atomic<std::uint64_t> damage = 0;  // Rises when an order has met a damaged file.
+  Images images;
 };
 
 // The stored sums of one table of one replica. Orders read them while one thread at a time brings them up to date.
@@ -86,6 +88,7 @@ class TableSums {
   std::mutex making_;                                                   // Guards the next few.
   absl::btree_map<std::uint64_t, std::uint64_t> on_disk_;               // The sizes of the files, by number.
   std::vector<std::pair<Index::Level, std::shared_ptr<File>>> cached_;  // Written as a follower, and still open.
+  Images::Cache cache_;  // Once a version has had a block.
   std::uint64_t last_number_ = 0;
   std::uint32_t unsaved_ = 0;              // Changes that the index on the disk lacks.
   std::optional<std::uint64_t> done_for_;  // A hash of all that the last step, if it was done, depended on.
