@@ -129,8 +129,8 @@ class RowSelector {
   const Packed* order_column_ = nullptr;             // Set if each row must be checked against the window.
   const RowSet* dead_ = nullptr;
   std::uint32_t first_row_ = 0;  // In its block, of the current group.
-  std::vector<Run> runs_;      // Still to read here, none empty.
-  std::uint32_t fetched_ = 0;  // The row of the current run up to which the CPU was asked to fetch.
+  std::vector<Run> runs_;        // Still to read here, none empty.
+  std::uint32_t fetched_ = 0;    // The row of the current run up to which the CPU was asked to fetch.
   std::vector<std::uint32_t> few_rows_;
   Mask mask_{};
 };

@@ -23,18 +23,19 @@ std::uint64_t name_of(const rows::Segment* block) { return block->block->summary
 
 Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
                std::uint32_t block_rows, bool with_small) {
-  const auto is_small = [&](const rows::Segment* block) { return block->rows < block_rows / kFiledFromOneIn; };
   const Stretches grouped(layout, block_rows / kSummedFromOneIn, block_rows);
   for (const rows::Segment* block : grouped.apart | std::views::reverse) {
-    if (with_small || !is_small(block)) add_block(*block->block, is_small(block));
+    const Entry entry = entry_of(*block->block, block_rows, /*is_apart=*/true);
+    if (with_small || !entry.in_memory) entries_.push_back(entry);
   }
   for (const auto& block : removed) {
-    if (with_small && is_summed(*block, block_rows)) add_block(*block, /*in_memory=*/true);
+    if (with_small && is_summed(*block, block_rows))
+      entries_.push_back({.name = block->summary().sum, .block = block.get(), .in_memory = true});
   }
-  for (Entry& entry : entries_) entry.is_apart = true;
   std::vector<std::uint64_t> stretches;
   for (const Stretches::Blocks& blocks : grouped.stretches | std::views::reverse) {
-    for (const rows::Segment* block : blocks | std::views::reverse) add_block(*block->block, /*in_memory=*/false);
+    for (const rows::Segment* block : blocks | std::views::reverse)
+      entries_.push_back(entry_of(*block->block, block_rows, /*is_apart=*/false));
     std::vector<std::uint64_t> names(blocks.size());
     std::ranges::transform(blocks, names.begin(), name_of);
     stretches.push_back(add_above(Level::stretch, std::move(names)));
@@ -46,8 +47,11 @@ bool Agenda::is_summed(const rows::Block& block, std::uint32_t block_rows) {
   return block.summary().rows >= block_rows / kSummedFromOneIn;
 }
 
-void Agenda::add_block(const rows::Block& block, bool in_memory) {
-  entries_.push_back({.name = block.summary().sum, .block = &block, .in_memory = in_memory});
+Agenda::Entry Agenda::entry_of(const rows::Block& block, std::uint32_t block_rows, bool is_apart) {
+  return {.name = block.summary().sum,
+          .block = &block,
+          .in_memory = is_apart && block.summary().rows < block_rows / kFiledFromOneIn,
+          .is_apart = is_apart};
 }
 
 std::uint64_t Agenda::add_above(Level level, std::vector<std::uint64_t> members) {

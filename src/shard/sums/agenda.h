@@ -24,6 +24,7 @@ class Agenda {
          std::uint32_t block_rows, bool with_small);
 
   static bool is_summed(const rows::Block& block, std::uint32_t block_rows);
+  static Entry entry_of(const rows::Block& block, std::uint32_t block_rows, bool is_apart);
 
   std::span<const Entry> entries() const { return entries_; }
   // Up to `most` of the recipes whose series the entry lacks. They ascend by id, as `recipes` do.
@@ -35,7 +36,6 @@ class Agenda {
                              absl::FunctionRef<bool(std::uint64_t)> is_coming, bool finally) const;
 
  private:
-  void add_block(const rows::Block& block, bool in_memory);
   std::uint64_t add_above(Index::Level level, std::vector<std::uint64_t> members);
 
   std::vector<Entry> entries_;

@@ -55,7 +55,13 @@ std::vector<Part> match(const Index& index, const rows::Layout& layout) {
 // Sets all that may differ between layouts whose blocks have the same contents.
 void mark_dead_rows(Part& part, const rows::Layout& layout, const Delta& delta) {
   if (part.block == nullptr) {
-    for (Part& member : part.members) mark_dead_rows(member, layout, delta);
+    part.outlines.clear();
+    part.outlines.reserve(part.members.size());
+    for (Part& member : part.members) {
+      mark_dead_rows(member, layout, delta);
+      part.outlines.push_back(
+          {member.orders, static_cast<std::uint32_t>(member.rows), member.is_whole, member.is_clean});
+    }
     part.is_whole = part.rows > 0 && std::ranges::all_of(part.members, &Part::is_whole);
     part.is_clean = part.rows > 0 && std::ranges::all_of(part.members, &Part::is_clean);
     return;

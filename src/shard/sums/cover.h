@@ -7,10 +7,19 @@ namespace th::sums {
 
 // A node as one version of the table sees it. One that the version lacks has no orders and no members.
 struct Part {
+  // What a plan needs of a member that it passes over or takes whole, in a quarter of the cache lines.
+  struct Outline {
+    rows::Range orders;
+    std::uint32_t rows = 0;
+    bool is_whole = false;
+    bool is_clean = false;
+  };
+
   const Node* node = nullptr;          // Null for a block that the index lacks.
   const rows::Block* block = nullptr;  // Null above the blocks.
   const rows::RowSet* dead = nullptr;
   std::vector<Part> members;
+  std::vector<Outline> outlines;  // Of those.
   rows::Range orders;
   std::uint64_t rows = 0;
   std::uint32_t segment = 0;    // Of a block, in the layout.

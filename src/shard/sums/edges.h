@@ -60,8 +60,8 @@ class Edges final : public RowSource {
   rows::BlockCache* cache_ = nullptr;  // These two are set once a version has had a block.
   std::uint32_t block_rows_ = 0;
   absl::InlinedVector<std::uint64_t, 16> uncached_;  // See Portion::uncached_name().
-  std::vector<Group> groups_;      // By tag.
-  std::uint64_t wide_spread_ = 0;  // In the version that was entered last.
+  std::vector<Group> groups_;                        // By tag.
+  std::uint64_t wide_spread_ = 0;                    // In the version that was entered last.
   std::uint64_t listed_rows_ = 0;
   std::uint64_t* counter_ = nullptr;
   Tag tag_ = 0;

@@ -72,7 +72,8 @@ std::optional<Index> Images::adjust(const Index& index, const Agenda& agenda, bo
   if (std::optional<Index> rest = drop(index, keeps_any ? &agenda : nullptr); rest || !keeps_any) return rest;
   for (const Level level : {Level::crown, Level::block, Level::stretch}) {
     for (const Agenda::Entry& entry : agenda.entries()) {
-      const Node* const node = entry.level == level && deserves_an_image(entry) ? index.find(level, entry.name) : nullptr;
+      const Node* const node =
+          entry.level == level && deserves_an_image(entry) ? index.find(level, entry.name) : nullptr;
       const auto fits = [&](const SumsFile& file) {
         return !file.has_image() && has_room(entry, file.size_bytes(), *cache);
       };

@@ -10,22 +10,11 @@
 #include "base/planted.h"
 #include "shard/run/block_rows.h"
 #include "shard/sums/large_maker.h"
+#include "shard/sums/placed_pass.h"
 
 namespace th::sums {
 namespace {
 
-using Mask = std::vector<std::uint64_t>;
-
-// Steps in a block of Limits::block_rows. An edge has a quarter of a step on average, and a top's records are large.
-constexpr std::uint32_t kSteps = 64;
-constexpr std::uint32_t kStepsOfATop = 32;
-constexpr std::uint32_t kStepsOfAFilteredTop = 16;
-constexpr std::uint32_t kLeastSteps = 8;  // The newest blocks are small, and nearly every window cuts them.
-constexpr std::uint32_t kUsualBlockRows = 131072;
-constexpr std::uint32_t kLeastStepRows = 2;
-// So that a series takes about a byte a row at most.
-constexpr std::size_t kRowsOfACell = 4;
-constexpr std::size_t kMostBases = 32;
 constexpr const char* kLongerSteps = "longer_steps";
 
 std::uint64_t seed_of(std::uint64_t family, std::uint64_t node) { return rows::mix_key(family, node); }
@@ -37,10 +26,6 @@ bool is_lasting(const Error& error) {
 
 std::size_t most_cells(const Limits& limits, const Recipe& recipe) {
   return LargeSums::suits(recipe.stage(), recipe.layout) ? LargeSums::most_usual_cells(limits) : Cells::kMostStored;
-}
-
-bool is_subset(const Mask& part, const Mask& whole) {
-  return std::ranges::equal(part, whole, [](std::uint64_t some, std::uint64_t all) { return (some & ~all) == 0; });
 }
 
 // Collects what the series of one node come to.
@@ -94,7 +79,7 @@ class FunctionPass final : EmitSink {
         cells_(cells_for(any.stage(), any.layout)) {}
 
   // Returns the shift of its steps.
-  Result<std::uint8_t> make(const Recipe& recipe, const Mask& mask, std::uint64_t seed, SeriesWriter& writer) {
+  Result<std::uint8_t> make(const Recipe& recipe, const RowMask& mask, std::uint64_t seed, SeriesWriter& writer) {
     Result<> added;
     do {
       made_ = {.mask = &mask, .shift = shift_for(recipe)};
@@ -109,25 +94,13 @@ class FunctionPass final : EmitSink {
 
  private:
   struct Steps {
-    const Mask* mask = nullptr;
+    const RowMask* mask = nullptr;
     std::uint8_t shift = 0;
     std::vector<Totals> steps;
   };
 
-  // A small `block_rows` scales all sizes down.
-  std::size_t scaled(std::size_t rows) const {
-    return rows * std::min(limits_.block_rows, kUsualBlockRows) / kUsualBlockRows;
-  }
-
   std::uint8_t shift_for(const Recipe& recipe) const {
-    const bool is_filtered = !recipe.job().inputs[0].filters.empty();
-    const bool has_tops = layout_ != nullptr && layout_->cells() > 0;
-    const std::uint32_t steps = !has_tops ? kSteps : is_filtered ? kStepsOfAFilteredTop : kStepsOfATop;
-    const std::size_t usual =
-        recipe.family->by_blocks ? block_.rows() : std::min(limits_.block_rows / steps, block_.rows() / kLeastSteps);
-    const std::size_t for_cells = scaled(cells_.size() * kRowsOfACell + (has_tops ? layout_->cells() : 0));
-    const std::size_t rows = std::min<std::size_t>(std::max(usual, for_cells), block_.rows());
-    return std::bit_width(std::max<std::size_t>(rows, kLeastStepRows) - 1);
+    return step_shift_for(limits_, recipe, block_.rows(), cells_.size());
   }
 
   // Returns the rows that are left.
@@ -143,7 +116,7 @@ class FunctionPass final : EmitSink {
     if (base == bases_.end()) return block_.list(*made_.mask);
     for (std::size_t step = 0; step < base->steps.size(); ++step)
       TH_TRY(made_.steps[step >> (made_.shift - base->shift)].add(base->steps[step]));
-    Mask rest(made_.mask->size());
+    RowMask rest(made_.mask->size());
     std::ranges::transform(*made_.mask, *base->mask, rest.begin(), std::bit_xor());
     return block_.list(rest);
   }
@@ -244,21 +217,26 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
                         std::span<const Recipe> recipes) {
   const rows::Segment all{.block = block.shared_from_this(), .rows = block.summary().rows};
   BlockRows rows(all, shape, /*edition=*/1);
-  std::map<Digest, std::pair<std::uint32_t, Mask>> masks;  // By filters, with their numbers of rows.
+  std::map<Digest, std::pair<std::uint32_t, RowMask>> masks;  // By filters, with their numbers of rows.
   for (const Recipe& recipe : recipes) {
     auto& [count, mask] = masks[recipe.family->item->key.filters];
     if (!mask.empty()) continue;
     mask = TH_TRY(rows.mask_of(recipe.job().inputs[0].filters));
     count = rows::count_mask(all.rows, mask.data());
   }
-  const auto mask_of = [&](const Recipe& recipe) -> auto& { return masks.at(recipe.family->item->key.filters); };
   Collector made;
-  for (std::vector<Recipe>& alike : by_function(recipes)) {
-    std::ranges::stable_sort(alike, {}, [&](const Recipe& recipe) { return mask_of(recipe).first; });
-    FunctionPass pass(limits, rows, alike[0]);
+  for (const std::vector<Recipe>& alike : by_function(recipes)) {
+    std::vector<Wanted> families;
     for (const Recipe& recipe : alike) {
-      const std::uint64_t seed = seed_of(recipe.id, block.summary().sum);
-      TH_TRY(made.note(recipe.id, pass.make(recipe, mask_of(recipe).second, seed, made.writer())));
+      const auto& [count, mask] = masks.at(recipe.family->item->key.filters);
+      families.push_back({recipe, &mask, count, seed_of(recipe.id, block.summary().sum)});
+    }
+    std::ranges::stable_sort(families, {}, &Wanted::rows);
+    const std::vector<std::uint8_t> shifts = make_placed(limits, rows, families, made.writer());
+    FunctionPass pass(limits, rows, alike[0]);
+    for (std::size_t at = 0; at < families.size(); ++at) {
+      const auto& [recipe, mask, count, seed] = families[at];
+      TH_TRY(made.note(recipe.id, shifts.empty() ? pass.make(recipe, *mask, seed, made.writer()) : shifts[at]));
     }
   }
   return std::move(made).finish();

@@ -27,7 +27,7 @@ bool may_beat(const Part& part, std::span<const Opened> opened, const PeakCells&
 void SeenPeaks::take(const WindowPlan::Span& span, const PeakTable& table) {
   table.raise(span.members, of(span.role));
   table.raise(span.sure, sure);
-  const std::vector<Part>& members = span.part->members;
+  const std::vector<Part::Outline>& members = span.part->outlines;
   for (std::uint32_t at = span.members.begin; !members.empty() && at < span.members.end; ++at) {
     const std::uint32_t first = at;
     while (at < span.members.end && members[at].is_clean) ++at;

@@ -57,8 +57,12 @@ void seal(std::span<char> piece, std::uint64_t seed, std::uint32_t number) {
   std::memcpy(piece.data(), &sum, sizeof sum);
 }
 
+void append_head(Bytes& out, std::int64_t rows) {
+  out.append(kChecksumBytes, '\0').append(reinterpret_cast<const char*>(&rows), sizeof rows);
+}
+
 void append_record(Bytes& out, const Totals& prefix, const Legend& legend, std::uint8_t width, bool fine) {
-  out.append(kChecksumBytes, '\0').append(reinterpret_cast<const char*>(&prefix.rows), sizeof prefix.rows);
+  append_head(out, prefix.rows);
   append_ints(out, width, legend.sums, [&](std::uint32_t cell) { return static_cast<Int128>(prefix.sums[cell]); });
   if (prefix.tops) prefix.tops->write(out, fine);
 }
@@ -83,11 +87,8 @@ std::uint8_t append_peaks(Bytes& out, std::span<const Totals> members, const Leg
 }
 
 // Returns its size.
-std::uint32_t append_extract(Bytes& out, std::span<const Totals> members, std::uint64_t seed) {
-  if (!members[0].extract) return 0;
-  std::vector<const TopExtract*> steps;
-  for (const Totals& member : members) steps.push_back(&*member.extract);
-  const Bytes extract = TopExtract::write(steps);
+std::uint32_t append_extract(Bytes& out, std::span<const TopExtract* const> steps, std::uint64_t seed) {
+  const Bytes extract = steps.empty() ? Bytes() : TopExtract::write(steps);
   if (extract.empty()) return 0;
   const std::size_t begin = out.size();
   seal(std::span(out.append(kChecksumBytes, '\0').append(extract)).subspan(begin), seed, kExtractNumber);
@@ -142,9 +143,34 @@ Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<con
   place.last_bytes = added.tail.size();
   place.peak_width = append_peaks(added.tail.append(legend_bytes), members, legend, seed);
   place.peaks_bytes = added.tail.size() - place.last_bytes - place.legend_bytes;
-  place.extract_bytes = append_extract(added.tail, members, seed);
+  std::vector<const TopExtract*> extracts;
+  for (const Totals& member : members[0].extract ? members : members.first(0)) extracts.push_back(&*member.extract);
+  place.extract_bytes = append_extract(added.tail, extracts, seed);
   added_.push_back(std::move(added));
   return {};
+}
+
+void Records::add(std::int64_t rows, const TopCells& prefix, bool is_last) {
+  append_head(bytes, rows);
+  prefix.write(bytes, /*fine=*/is_last);
+  ends.push_back(bytes.size());
+}
+
+void SeriesWriter::add_tops(std::uint64_t seed, Records records, std::span<const TopExtract> extracts) {
+  Added& added = added_.emplace_back(
+      SeriesPlace{.seed = seed, .legend_sum = checksum(""), .members = static_cast<std::uint32_t>(records.ends.size())},
+      std::move(records.bytes), std::move(records.ends));
+  SeriesPlace& place = added.place;
+  added.ends.pop_back();
+  std::uint32_t begin = 0;
+  for (const std::uint32_t end : added.ends)
+    place.record_bytes = std::max(place.record_bytes, end - std::exchange(begin, end));
+  added.tail = added.records.substr(begin);
+  seal(added.tail, seed, place.members);
+  place.last_bytes = added.tail.size();
+  std::vector<const TopExtract*> steps;
+  for (const TopExtract& step : extracts) steps.push_back(&step);
+  place.extract_bytes = append_extract(added.tail, steps, seed);
 }
 
 void SeriesWriter::add_large(std::uint64_t seed, std::string_view legend, std::span<const Bytes> records,
@@ -156,7 +182,7 @@ void SeriesWriter::add_large(std::uint64_t seed, std::string_view legend, std::s
                                                  .is_large = true});
   for (std::size_t number = 0; number < records.size(); ++number) {
     Bytes& out = number + 1 < records.size() ? added.records : added.tail;
-    out.append(kChecksumBytes, '\0').append(reinterpret_cast<const char*>(&rows[number]), sizeof rows[number]);
+    append_head(out, rows[number]);
     out += records[number];
     if (&out == &added.tail) break;
     added.ends.push_back(out.size());

@@ -58,12 +58,23 @@ struct Totals {
   std::optional<TopExtract> extract;  // Of a step, if one is wanted.
 };
 
+// The records of one series, as they come.
+struct Records {
+  // Of a function that has nothing but tops.
+  void add(std::int64_t rows, const TopCells& prefix, bool is_last);
+
+  Bytes bytes;  // Without padding or checksums.
+  std::vector<std::uint32_t> ends;
+};
+
 // Lays out the series of one file. One thread.
 class SeriesWriter {
  public:
   // With `fine`, no record rounds its tops. The last one never does.
   Result<> add(std::uint64_t seed, const Cells& cells, std::span<const Totals> members, const TopLayout* tops,
                bool fine);
+  // Of a block, with an extract for each step.
+  void add_tops(std::uint64_t seed, Records records, std::span<const TopExtract> extracts);
   // A record and a count of rows for each member. See LargeSums.
   void add_large(std::uint64_t seed, std::string_view legend, std::span<const Bytes> records,
                  std::span<const std::int64_t> rows);

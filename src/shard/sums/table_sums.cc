@@ -23,6 +23,10 @@ constexpr std::size_t kMostFamiliesAtOnce = 128;
 // A restart loses the making of at most this many nodes.
 constexpr std::uint32_t kMostUnsaved = 128;
 constexpr std::size_t kMostCachedFiles = 64;
+constexpr Duration kBetweenSmallBlocks = 500ms;
+
+// The scrub rewrites a block or two a second, and the crown and the index of a large table have tens of megabytes.
+Duration rest_after_writing(std::size_t size_bytes) { return 1s * static_cast<int>(size_bytes / 256_KiB); }
 
 std::string path_of(const std::string& folder, std::uint64_t number) {
   return fmt::format("{}/{}{}", folder, number, kSuffix);
@@ -151,50 +155,75 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   }
   was_led_ = wish.is_led;
   if (!version.layout->segments.empty()) cache_ = version.layout->segments[0].block->home()->cache;
-  if (cache_ && counters_.images.are_too_large(*cache_)) done_for_.reset();
+  if (cache_ && counters_.images.are_too_large(*cache_)) start_over();
   forget_coming(*version.layout, wish.purges);
-  if (done_for_ == state) return Progress{.is_done = true};
-  done_for_.reset();
+  if (std::exchange(state_, state) != state) start_over();
+  if (is_done_ && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges))) return Progress{true};
   const Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
-  const Progress progress = TH_TRY(take_step(agenda, recipes, *version.layout, wish.is_led));
-  if (progress.is_done) done_for_ = state;
+  const Result<Progress> progress = take_step(agenda, recipes, *version.layout, wish);
+  if (!progress) start_over();
+  is_done_ = progress && progress->is_done;
   return progress;
 }
 
+void TableSums::start_over() {
+  is_done_ = false;
+  made_entries_ = 0;
+}
+
+bool TableSums::rests(Instant until, const Wish& wish) {
+  if (wish.purges || env_.loop.now() >= until) return false;
+  put_off_until_ = std::min(put_off_until_.value_or(until), until);
+  return true;
+}
+
+// Null if nothing is to be made now.
+const Agenda::Entry* TableSums::next_entry(const Agenda& agenda, std::span<const Recipe> recipes, const Wish& wish) {
+  const std::shared_ptr<const Index> known = index();
+  const auto has_all = [&](const Agenda::Entry& entry) { return Agenda::lacking(*known, entry, recipes, 1).empty(); };
+  const std::span<const Agenda::Entry> entries = agenda.entries();
+  while (made_entries_ < entries.size() && has_all(entries[made_entries_])) ++made_entries_;
+  if (made_entries_ >= entries.size()) return nullptr;
+  const Agenda::Entry& next = entries[made_entries_];
+  // Beside the old crown, a new stretch costs a window two more records.
+  const Node* const old = next.level == Level::crown ? known->rival(next.level, next.members) : nullptr;
+  return old != nullptr && has_all({next.level, old->name}) && rests(crown_rests_until_, wish) ? nullptr : &next;
+}
+
 Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span<const Recipe> recipes,
-                                                 const rows::Layout& layout, bool is_led) {
-  const auto first = std::ranges::find_if(agenda.entries(), [&, known = index()](const Agenda::Entry& entry) {
-    return !Agenda::lacking(*known, entry, recipes, 1).empty();
-  });
-  const Agenda::Entry* const next = first != agenda.entries().end() ? &*first : nullptr;
-  Progress progress;
+                                                 const rows::Layout& layout, const Wish& wish) {
+  const bool is_first = made_entries_ == 0;
+  put_off_until_.reset();
+  const Agenda::Entry* const next = next_entry(agenda, recipes, wish);
   const auto is_coming = [this](std::uint64_t block) { return coming_.contains(block); };
-  if (std::optional<Index> pruned = agenda.prune(*index(), recipes, is_coming, /*finally=*/next == nullptr)) {
+  if (std::optional<Index> pruned =
+          is_first || next == nullptr ? agenda.prune(*index(), recipes, is_coming, /*finally=*/!next && !put_off_until_)
+                                      : std::nullopt) {
     if (pruned->files() != index()->files() || pruned->complete != index()->complete) ++unsaved_;
     publish(*std::move(pruned));
   }
   if (next != nullptr && unsaved_ < kMostUnsaved) {
-    TH_TRY(make(*next, Agenda::lacking(*index(), *next, recipes, kMostFamiliesAtOnce), layout, is_led));
+    TH_TRY(make(*next, Agenda::lacking(*index(), *next, recipes, kMostFamiliesAtOnce), layout, wish.is_led));
     forget_pages(/*below=*/next->level);
-    if (is_led) counters_.made_at = env_.loop.now();
-    if (next->block != nullptr && !is_led) next->block->pass_by();
-    return progress;
+    if (wish.is_led) counters_.made_at = env_.loop.now();
+    if (next->block != nullptr && !wish.is_led) next->block->pass_by();
+    return Progress();
   }
-  progress.is_done = next == nullptr;
-  if (progress.is_done && index()->complete.size() < recipes.size()) {
+  Progress progress{.is_done = next == nullptr};
+  const bool completes = progress.is_done && index()->complete.size() < recipes.size();
+  if (completes) {
     Index completed = *index();
     for (const Recipe& recipe : recipes) completed.complete.insert(recipe.id);
     publish(std::move(completed));
     ++unsaved_;
     progress.is_done = false;  // An earlier layout may now go.
   }
-  std::optional<Index> adjusted =
-      progress.is_done && cache_ ? counters_.images.adjust(*index(), agenda, is_led, cache_) : std::nullopt;
-  if (adjusted) {
+  if (std::optional<Index> adjusted =
+          progress.is_done && cache_ ? counters_.images.adjust(*index(), agenda, wish.is_led, cache_) : std::nullopt) {
     publish(*std::move(adjusted));
     progress.is_done = false;
   }
-  TH_TRY(save());
+  if (unsaved_ >= kMostUnsaved || completes || (unsaved_ > 0 && !rests(index_rests_until_, wish))) TH_TRY(save());
   if (next == nullptr) forget_pages(std::nullopt);
   return progress;
 }
@@ -220,18 +249,23 @@ Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> rec
   Made made = TH_TRY(entry.block != nullptr
                          ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
                          : make_above(env_.limits, above, recipes, layout.segments[0].block->cache().open_files()));
+  if (entry.level == Level::crown) crown_rests_until_ = env_.loop.now() + rest_after_writing(made.bytes.size());
   return keep(entry, recipes, std::move(made), began, is_led);
 }
 
 Result<> TableSums::make_ahead(const rows::Shape& shape, std::span<const std::shared_ptr<const rows::Block>> blocks,
                                std::span<const Family> families) {
   for (const std::shared_ptr<const rows::Block>& block : blocks) {
-    // A smaller one is cheap to scan, and is soon merged again.
-    if (block->summary().rows <= env_.limits.block_rows / 2) continue;
-    const std::lock_guard lock(making_);
+    const bool is_full = block->summary().rows > env_.limits.block_rows / 2;
+    std::unique_lock lock(making_, std::defer_lock);
+    if (is_full) lock.lock();
+    // A smaller one is soon merged again, and during a load at once. Until then it is part of most windows.
+    if (!is_full && !(Agenda::is_summed(*block, env_.limits.block_rows) && lock.try_lock() && was_led_ &&
+                      env_.loop.now() >= std::exchange(merged_at_, env_.loop.now()) + kBetweenSmallBlocks))
+      continue;
     std::vector<Recipe> recipes = recipes_for({families});
     std::erase_if(recipes, [known = index()](const Recipe& recipe) { return !known->complete.contains(recipe.id); });
-    const Agenda::Entry entry{.name = block->summary().sum, .block = block.get()};
+    const Agenda::Entry entry = Agenda::entry_of(*block, env_.limits.block_rows, /*is_apart=*/!is_full);
     recipes = Agenda::lacking(*index(), entry, recipes, kMostFamiliesAtOnce);
     if (recipes.empty()) continue;
     TH_PROBE("sums.made_ahead");
@@ -247,7 +281,7 @@ void TableSums::forget_coming(const rows::Layout& layout, bool all) {
     return std::ranges::count(layout.segments, name, [](const auto& each) { return each.block->summary().sum; }) > 0;
   };
   const auto is_over = [&](const auto& each) { return all || each.second.expired() || has_come(each.first); };
-  if (std::erase_if(coming_, is_over) > 0) done_for_.reset();
+  if (std::erase_if(coming_, is_over) > 0) start_over();
 }
 
 Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const Recipe> recipes, Made made, Instant began,
@@ -291,7 +325,6 @@ Result<std::shared_ptr<const SumsFile>> TableSums::store(Bytes bytes, const Agen
 
 // Files go first, so that a full disk cannot keep them. The index's sync of the folder makes that durable.
 Result<> TableSums::save() {
-  if (unsaved_ == 0) return {};
   const std::shared_ptr<const Index> known = index();
   const auto named = known->files();
   for (auto file = on_disk_.begin(); file != on_disk_.end();) {
@@ -304,7 +337,9 @@ Result<> TableSums::save() {
     file = on_disk_.erase(file);
   }
   TH_TRY(env_.disk.make_folder(folder_));
-  TH_TRY(write_sealed(env_.disk, fmt::format("{}/{}", folder_, kIndexName), kFormat, known->encode()));
+  const Bytes bytes = known->encode();
+  TH_TRY(write_sealed(env_.disk, fmt::format("{}/{}", folder_, kIndexName), kFormat, bytes));
+  index_rests_until_ = env_.loop.now() + rest_after_writing(bytes.size());
   unsaved_ = 0;
   return {};
 }

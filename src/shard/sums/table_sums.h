@@ -36,6 +36,7 @@ class TableSums {
 
   struct Progress {
     // Every node has its series, and no file holds sums of a block that the version lacks, or of another family.
+    // Unless it purges, a large crown or index and the removal of files may be left to a step some seconds later.
     bool is_done = false;
   };
 
@@ -48,7 +49,7 @@ class TableSums {
   // removal of files. It blocks, and may run guests. After an error it may be called again later.
   Result<Progress> advance(const rows::TableVersion& version, const Wish& wish);
 
-  // Makes the series of full blocks that a merge is about to put into a version, for those of the families that are
+  // Makes the series of blocks that a merge is about to put into a version, for those of the families that are
   // complete. They stay until a version has had the block, or the block is gone. It blocks, and runs guests.
   Result<> make_ahead(const rows::Shape& shape, std::span<const std::shared_ptr<const rows::Block>> blocks,
                       std::span<const Family> families);
@@ -66,8 +67,12 @@ class TableSums {
   void load_once();
   Result<> discard();
   std::vector<Recipe> recipes_for(const Wish& wish) const;
+  void start_over();
+  // Whether some work is put off until then.
+  bool rests(Instant until, const Wish& wish);
+  const Agenda::Entry* next_entry(const Agenda& agenda, std::span<const Recipe> recipes, const Wish& wish);
   Result<Progress> take_step(const Agenda& agenda, std::span<const Recipe> recipes, const rows::Layout& layout,
-                             bool is_led);
+                             const Wish& wish);
   Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout, bool is_led);
   // Of all levels if none is given.
   void forget_pages(std::optional<Index::Level> below);
@@ -88,10 +93,16 @@ class TableSums {
   std::mutex making_;                                                   // Guards the next few.
   absl::btree_map<std::uint64_t, std::uint64_t> on_disk_;               // The sizes of the files, by number.
   std::vector<std::pair<Index::Level, std::shared_ptr<File>>> cached_;  // Written as a follower, and still open.
-  Images::Cache cache_;  // Once a version has had a block.
+  Images::Cache cache_;                                                 // Once a version has had a block.
   std::uint64_t last_number_ = 0;
-  std::uint32_t unsaved_ = 0;              // Changes that the index on the disk lacks.
-  std::optional<std::uint64_t> done_for_;  // A hash of all that the last step, if it was done, depended on.
+  std::uint32_t unsaved_ = 0;     // Changes that the index on the disk lacks.
+  std::uint64_t state_ = 0;       // A hash of all that the last step depended on. The next three are for it.
+  std::size_t made_entries_ = 0;  // The first of the agenda, which lack nothing.
+  bool is_done_ = false;
+  std::optional<Instant> put_off_until_;
+  Instant crown_rests_until_;
+  Instant index_rests_until_;
+  Instant merged_at_;  // When the latest small block came.
   bool is_discarded_ = false;
   bool was_led_ = false;                                              // At the last step.
   std::map<std::uint64_t, std::weak_ptr<const rows::Block>> coming_;  // By name: those that were made ahead.

@@ -58,39 +58,52 @@ void place(const Top& top, const Emitted& emitted, std::vector<std::uint32_t>* b
   place_texts(top, emitted, by_code != nullptr ? *by_code : std::span<std::uint32_t>(), slots);
 }
 
-// `cell_of(slot, value)` gives a cell and what it gets. False if that overflows.
-template <int kSign, class CellOf>
-bool add_values(EmittedValues emitted, const Slots& slots, std::int64_t* cells, CellOf cell_of) {
-  bool overflows = false;
-  for (std::size_t at = 0; at < emitted.values.size(); ++at) {
-    const auto [cell, value] = cell_of(slots[emitted.entries[at]], emitted.values[at]);
-    overflows |= kSign > 0 ? __builtin_add_overflow(cells[cell], value, &cells[cell])
-                           : __builtin_sub_overflow(cells[cell], value, &cells[cell]);
-  }
-  return !overflows;
-}
-
-// Whether a key is watched is a coin toss, so nothing branches on it.
-template <int kSign>
-bool add_top(const Top& top, const Emitted& emitted, const Slots& slots, std::int64_t* cells) {
+// Calls `use(measure, cell_of)` for each measure that has cells, where `cell_of(slot, value)` gives a cell of the
+// layout and what it gets. Whether a key is watched is a coin toss, so nothing branches on it.
+template <class Use>
+void for_each_measure(const Top& top, Use use) {
   const auto is_watched = [watched = top.list.size()](std::size_t slot) {
     std::int64_t mask = static_cast<std::int64_t>(slot - watched) >> 63;
     asm("" : "+r"(mask));  // Otherwise the compiler branches after all.
     return mask;
   };
   // A bucket takes only positive scores.
-  bool fits = add_values<kSign>(
-      emitted.measures[top.first_measure], slots, cells + top.first_cell,
-      [=](std::size_t slot, std::int64_t score) { return std::pair(slot, score & (~score >> 63 | is_watched(slot))); });
+  use(top.first_measure, [=, first = top.first_cell](std::size_t slot, std::int64_t score) {
+    return std::pair(first + slot, score & (~score >> 63 | is_watched(slot)));
+  });
   // Other measures have no buckets, so an unwatched key adds zero to one of the first few.
   const std::size_t few = std::bit_floor(std::min(top.list.size(), 16U)) - 1;
   for (std::uint32_t measure = 1; measure < top.measures && top.list.size() != 0; ++measure) {
-    fits &= add_values<kSign>(emitted.measures[top.first_measure + measure], slots, cells + top.cell_of(measure),
-                              [=](std::size_t slot, std::int64_t value) {
-                                return std::pair(slot & (few | is_watched(slot)), value & is_watched(slot));
-                              });
+    use(top.first_measure + measure, [=, first = top.cell_of(measure)](std::size_t slot, std::int64_t value) {
+      return std::pair(first + (slot & (few | is_watched(slot))), value & is_watched(slot));
+    });
   }
+}
+
+// False if a cell overflows.
+template <int kSign>
+bool add_top(const Top& top, const Emitted& emitted, const Slots& slots, std::int64_t* cells) {
+  bool fits = true;
+  for_each_measure(top, [&](std::uint32_t measure, auto cell_of) {
+    const EmittedValues added = emitted.measures[measure];
+    bool overflows = false;
+    for (std::size_t at = 0; at < added.values.size(); ++at) {
+      const auto [cell, value] = cell_of(slots[added.entries[at]], added.values[at]);
+      overflows |= kSign > 0 ? __builtin_add_overflow(cells[cell], value, &cells[cell])
+                             : __builtin_sub_overflow(cells[cell], value, &cells[cell]);
+    }
+    fits = fits && !overflows;
+  });
   return fits;
+}
+
+bool is_of(const Top& top, const Emitted& emitted) {
+  return top.tally < emitted.keys.size() && std::size_t{top.first_measure} + top.measures <= emitted.measures.size();
+}
+
+void follow(KnownSlots& known, const Emitted& emitted, const TopLayout& layout) {
+  if (std::exchange(known.edition, emitted.texts.edition()) != emitted.texts.edition()) known.by_code.clear();
+  known.by_code.resize(layout.tops().size());
 }
 
 // Calls `use(run, are_buckets)` for each run of a record, while that is true.
@@ -107,15 +120,48 @@ bool for_each_run(const TopLayout& layout, std::span<Cell> cells, Use use) {
 
 }  // namespace
 
+PlacedRows::PlacedRows(const TopLayout& layout) : layout_(layout), slots_(layout.tops().size()) {
+  for (const Top& top : layout.tops()) for_each_measure(top, [this](auto...) { columns_.emplace_back(); });
+}
+
+bool PlacedRows::set(const Emitted& emitted, std::uint32_t rows) {
+  const auto has_one_each = [&](const Top& top) {
+    const auto is_by_row = [rows](const EmittedValues& added) {
+      return added.values.size() == rows && count_up(added.entries);
+    };
+    return is_of(top, emitted) && emitted.keys[top.tally].size() == rows &&
+           std::ranges::all_of(emitted.measures.subspan(top.first_measure, top.measures), is_by_row);
+  };
+  if (!emitted.is_by_row || rows == 0 || !std::ranges::all_of(layout_.tops(), has_one_each)) return false;
+  follow(known_, emitted, layout_);
+  Column* column = columns_.data();
+  for (std::size_t number = 0; const Top& top : layout_.tops()) {
+    Slots& slots = slots_[number];
+    place(top, emitted, &known_.by_code[number++], slots);
+    for_each_measure(top, [&](std::uint32_t measure, auto cell_of) {
+      const std::span<const std::int64_t> values = emitted.measures[measure].values;
+      magnitude_ += magnitude_of(values);
+      Column& out = *column++;
+      for (std::size_t row = 0; row < values.size(); ++row)
+        std::tie(out.cells[row], out.values[row]) = cell_of(slots[row], values[row]);
+    });
+  }
+  return magnitude_ <= INT64_MAX;
+}
+
+void TopCells::add(const PlacedRows& placed, std::span<const std::uint32_t> rows) {
+  std::int64_t* const cells = cells_.data();
+  for (const PlacedRows::Column& column : placed.columns_) {
+#pragma GCC unroll 4
+    for (const std::uint32_t row : rows) cells[column.cells[row]] += column.values[row];
+  }
+}
+
 Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known, TopExtract* extract) {
-  if (known != nullptr && std::exchange(known->edition, emitted.texts.edition()) != emitted.texts.edition())
-    known->by_code.clear();
-  if (known != nullptr) known->by_code.resize(layout_->tops().size());
+  if (known != nullptr) follow(*known, emitted, *layout_);
   Slots slots;
   for (std::size_t number = 0; const Top& top : layout_->tops()) {
-    TH_ENSURE(
-        top.tally < emitted.keys.size() && std::size_t{top.first_measure} + top.measures <= emitted.measures.size(),
-        "a list of watched keys is of the function that runs");
+    TH_ENSURE(is_of(top, emitted), "a list of watched keys is of the function that runs");
     place(top, emitted, known != nullptr ? &known->by_code[number] : nullptr, slots);
     if (!(sign > 0 ? add_top<1> : add_top<-1>)(top, emitted, slots, cells_.data())) return beyond_64_bits();
     if (extract != nullptr) extract->add(number, emitted, std::span(slots).first(emitted.keys[top.tally].size()));

@@ -13,6 +13,34 @@ struct KnownSlots {
   std::vector<std::vector<std::uint32_t>> by_code;  // For each top of one layout.
 };
 
+// The cell that each row of a chunk adds to in each measure of a function's tops, and what it adds. Finding those takes
+// five times as long as adding them, so a pass for many filters finds them once. One thread.
+class PlacedRows {
+ public:
+  // The layout outlives it.
+  explicit PlacedRows(const TopLayout& layout);
+
+  // False unless each of these rows has one entry in each top, with one value for each measure, and no sum over some of
+  // the rows of all chunks so far can overflow.
+  bool set(const Emitted& emitted, std::uint32_t rows);
+  // In its WatchList, by row.
+  std::span<const std::uint32_t> slots(std::size_t top) const { return slots_[top]; }
+
+ private:
+  friend class TopCells;
+
+  struct Column {
+    std::array<std::uint32_t, Emitted::kMostRows> cells;
+    std::array<std::int64_t, Emitted::kMostRows> values;
+  };
+
+  const TopLayout& layout_;
+  KnownSlots known_;
+  std::vector<std::array<std::uint32_t, Emitted::kMostRows>> slots_;
+  std::vector<Column> columns_;
+  Int128 magnitude_ = 0;
+};
+
 // What some rows add to the tops of a function: exact sums for the watched keys, and for each bucket the positive
 // scores of the other keys. All of it adds and subtracts in any order. One thread.
 //
@@ -24,6 +52,8 @@ class TopCells {
 
   // Takes the layout's tallies, and ignores the others. The extract gets them too.
   Result<> add(const Emitted& emitted, int sign, KnownSlots* known = nullptr, TopExtract* extract = nullptr);
+  // For cells that get no other rows than those of this object.
+  void add(const PlacedRows& placed, std::span<const std::uint32_t> rows);
   Result<> add(const TopCells& other);
   // The record is untrusted, and anything may follow it.
   Result<> add(std::string_view record, int sign);

@@ -47,18 +47,46 @@ TopExtract::TopExtract(const TopLayout& layout, Allowed allowed)
 
 void TopExtract::append_keys(const Top& top, const Emitted& emitted, std::span<const std::uint16_t> chosen,
                              Entries& entries) {
-  if (top.list.keys().header.key_kind == abi::KeyKind::integer) {
-    for (const std::uint16_t entry : chosen) entries.keys.push_back(emitted.keys[top.tally][entry]);
-    return;
-  }
-  std::size_t entry = 0;
-  for_each_text(emitted, top.tally, [&](std::string_view key) {
-    if (chosen.empty() || entry++ != chosen.front()) return;
-    chosen = chosen.subspan(1);
+  const std::span<const std::int64_t> keys = emitted.keys[top.tally];
+  const auto append_text = [&](std::string_view key) {
     entries.keys.push_back(std::ssize(key));
     entries.key_bytes += key;
     room_->key_bytes -= std::ssize(key);
-  });
+  };
+  if (top.list.keys().header.key_kind == abi::KeyKind::integer) {
+    entries.keys.resize(entries.keys.size() + chosen.size());
+    std::ranges::transform(chosen, entries.keys.end() - std::ssize(chosen), [keys](auto entry) { return keys[entry]; });
+  } else if (emitted.pairs.empty() || emitted.pairs[top.tally].size() == 0) {
+    for (const std::uint16_t entry : chosen) append_text(emitted.texts[keys[entry]]);
+  } else {
+    std::size_t entry = 0;
+    for_each_text(emitted, top.tally, [&](std::string_view key) {
+      if (chosen.empty() || entry++ != chosen.front()) return;
+      chosen = chosen.subspan(1);
+      append_text(key);
+    });
+  }
+}
+
+void TopExtract::add(std::size_t number, const Emitted& emitted, std::span<const std::uint32_t> slots,
+                     std::span<const std::uint32_t> rows) {
+  const Top& top = layout_->tops()[number];
+  std::array<std::uint16_t, Emitted::kMostRows + 1> chosen;
+  std::uint16_t count = 0;
+  const std::uint32_t least_slot = keeps_watched_ ? 0 : top.list.size();
+  for (const std::uint32_t row : rows) {
+    chosen[count] = static_cast<std::uint16_t>(row);
+    count += slots[row] >= least_slot ? 1 : 0;
+  }
+  if ((room_->entries -= count) < 0) return;
+  Entries& entries = tops_[number];
+  append_keys(top, emitted, std::span(chosen).first(count), entries);
+  const std::size_t first = entries.values.size();
+  entries.values.resize(first + std::size_t{count} * top.measures);
+  for (std::uint32_t measure = 0; measure < top.measures; ++measure) {
+    const std::span<const std::int64_t> values = emitted.measures[top.first_measure + measure].values;
+    for (std::size_t at = 0; at < count; ++at) entries.values[first + at * top.measures + measure] = values[chosen[at]];
+  }
 }
 
 void TopExtract::add(std::size_t number, const Emitted& emitted, std::span<const std::uint32_t> slots) {

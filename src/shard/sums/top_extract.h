@@ -29,8 +29,13 @@ class TopExtract {
 
   // The entries of one top, with their slots in its WatchList.
   void add(std::size_t top, const Emitted& emitted, std::span<const std::uint32_t> slots);
+  // The same for some rows of a chunk that PlacedRows has taken.
+  void add(std::size_t top, const Emitted& emitted, std::span<const std::uint32_t> slots,
+           std::span<const std::uint32_t> rows);
   // Null stands for rows that have no extract.
   void add(const TopExtract* more);
+
+  bool has_given_up() const { return room_->entries < 0 || room_->key_bytes < 0; }
 
   // The extract of a block, from those of its steps. It is empty if they were too large, or lack some rows.
   static Bytes write(std::span<const TopExtract* const> steps);
@@ -50,7 +55,6 @@ class TopExtract {
     std::int64_t key_bytes;
   };
 
-  bool has_given_up() const { return room_->entries < 0 || room_->key_bytes < 0; }
   void give_up() { room_->entries = -1; }
   void append_keys(const TopLayout::Top& top, const Emitted& emitted, std::span<const std::uint16_t> chosen,
                    Entries& entries);

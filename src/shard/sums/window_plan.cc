@@ -111,18 +111,21 @@ class Planner {
   }
 
   Result<> add_members(const Part& part) {
+    rows::prefetch(part.outlines.data(), std::span(part.outlines).size_bytes());
     const Series* const series = needs_ == Needs::records ? part.node->usable(family_) : nullptr;
     if (series != nullptr && series->place.is_large) return add_large(part, *series);
-    if (needs_ == Needs::records && awaits_large(part)) plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
-    const auto is_inside = [&](const Part& member) { return member.is_whole && window_.contains(member.orders); };
-    for (std::uint32_t at = 0; at < part.members.size();) {
-      if (!part.members[at].orders.overlaps(window_)) {
+    if (needs_ == Needs::records && series == nullptr && awaits_large(part))
+      plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
+    const auto is_inside = [&](const Part::Outline& each) { return each.is_whole && window_.contains(each.orders); };
+    const std::span<const Part::Outline> outlines = part.outlines;
+    for (std::uint32_t at = 0; at < outlines.size();) {
+      if (!outlines[at].orders.overlaps(window_)) {
         ++at;
         continue;
       }
       Run run{at, at};
-      for (; series != nullptr && run.end < part.members.size() && is_inside(part.members[run.end]); ++run.end)
-        plan_.summed_rows += part.members[run.end].rows;
+      for (; series != nullptr && run.end < outlines.size() && is_inside(outlines[run.end]); ++run.end)
+        plan_.summed_rows += outlines[run.end].rows;
       if (run.size() > 0) {
         add_span({&part, series, run, Role::counted});
       } else {

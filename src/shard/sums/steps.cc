@@ -1,0 +1,37 @@
+#include "shard/sums/steps.h"
+
+namespace th::sums {
+namespace {
+
+// Steps in a block of Limits::block_rows. An edge has a quarter of a step on average, and a top's records are large.
+// The function gets every row of an edge without a filter, and about half of all calls have none.
+constexpr std::uint32_t kSteps = 64;
+constexpr std::uint32_t kStepsOfAFilteredTop = 16;
+constexpr std::uint32_t kStepsWithoutAFilter = 128;
+constexpr std::uint32_t kLeastSteps = 8;  // The newest blocks are small, and nearly every window cuts them.
+constexpr std::uint32_t kUsualBlockRows = 131072;
+constexpr std::uint32_t kLeastStepRows = 2;
+// So that a series takes about a byte a row at most.
+constexpr std::size_t kRowsOfACell = 4;
+
+}  // namespace
+
+bool is_subset(const RowMask& part, const RowMask& whole) {
+  return std::ranges::equal(part, whole, [](std::uint64_t some, std::uint64_t all) { return (some & ~all) == 0; });
+}
+
+std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uint32_t block_rows, std::size_t cells) {
+  const std::size_t top_cells = recipe.layout != nullptr ? recipe.layout->cells() : 0;
+  const std::uint32_t steps = recipe.job().inputs[0].filters.empty() ? kStepsWithoutAFilter
+                              : top_cells > 0                        ? kStepsOfAFilteredTop
+                                                                     : kSteps;
+  const std::size_t usual =
+      recipe.family->by_blocks ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps);
+  // A small `block_rows` scales all sizes down.
+  const std::size_t for_cells =
+      (cells * kRowsOfACell + top_cells) * std::min(limits.block_rows, kUsualBlockRows) / kUsualBlockRows;
+  const std::size_t rows = std::min<std::size_t>(std::max(usual, for_cells), block_rows);
+  return std::bit_width(std::max<std::size_t>(rows, kLeastStepRows) - 1);
+}
+
+}  // namespace th::sums
