@@ -27,10 +27,10 @@ class TopExtract {
   // The layout outlives it. Its copies draw on the same allowance, and all give up once that is spent.
   TopExtract(const TopLayout& layout, Allowed allowed);
 
-  // The entries of one top, with their slots in its WatchList.
-  void add(std::size_t top, const Emitted& emitted, std::span<const std::uint32_t> slots);
+  // The entries of the top with this number, with their slots in its WatchList.
+  void add(std::size_t number, const Emitted& emitted, std::span<const std::uint32_t> slots);
   // The same for some rows of a chunk that PlacedRows has taken.
-  void add(std::size_t top, const Emitted& emitted, std::span<const std::uint32_t> slots,
+  void add(std::size_t number, const Emitted& emitted, std::span<const std::uint32_t> slots,
            std::span<const std::uint32_t> rows);
   // Null stands for rows that have no extract.
   void add(const TopExtract* more);
