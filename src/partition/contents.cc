@@ -65,7 +65,7 @@ constexpr Duration kStagingRetention = std::chrono::days(1);
 
 template <class Write>
 Result<bool> is_below_floor(Contents& contents, const Write& write) {
-  return write.catalog_version < contents.tables.at(write.table).floor;
+  return write.catalog_version < contents.tables.all().at(write.table).floor;
 }
 
 // A delete adds nothing that a drop could erase, and so names no version before level 3. But a swap would undo it, and
@@ -73,7 +73,7 @@ Result<bool> is_below_floor(Contents& contents, const Write& write) {
 Result<bool> is_below_floor(Contents& contents, const DeleteRows& erase) {
   if (erase.catalog_version.is_left_out())
     return TH_TRY(contents.writes.recall(id_of_staging(erase.table))).has_value();
-  return *erase.catalog_version < contents.tables.at(erase.table).floor;
+  return *erase.catalog_version < contents.tables.all().at(erase.table).floor;
 }
 
 Bytes below_floor() {
@@ -217,16 +217,16 @@ Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const
 template <class Write>
 Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index) {
   // A dropped table's counts are not repeated: the client may mean the table that has its name now.
-  const auto table = contents.tables.find(write.table);
-  if (table == contents.tables.end()) return no_table_for_rows(contents, write.table);
+  auto* const table = contents.tables.find(write.table);
+  if (table == nullptr) return no_table_for_rows(contents, write.table);
   std::optional<Bytes> earlier = TH_TRY(contents.writes.recall(write.write));
   const bool is_reserved = earlier && earlier->empty();
   if (earlier && !is_reserved) return *std::move(earlier);
   if (TH_TRY(is_below_floor(contents, write))) return below_floor();
-  if (const Result<> named = check_names(table->second.rows, write.known_columns); !named)
+  if (const Result<> named = check_names(table->rows, write.known_columns); !named)
     return encode(Outcome(std::unexpected(named.error())));
   const std::int64_t place = contents.restored.place_of(index);
-  const Outcome outcome = TH_TRY(change_once(contents, table->second, write, place));
+  const Outcome outcome = TH_TRY(change_once(contents, *table, write, place));
   Bytes encoded = encode(outcome);
   if (!outcome && outcome.error().code != Code::too_large) return encoded;
   if (is_reserved) {
@@ -250,20 +250,20 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
 
 Result<Bytes> ask_source(Contents& contents, const AskSource& ask, LogIndex index) {
   using Claim = std::optional<SourceClaim>;
-  const auto table = contents.tables.find(ask.table);
-  if (table == contents.tables.end()) return no_table_for_rows(contents, ask.table);
+  auto* const table = contents.tables.find(ask.table);
+  if (table == nullptr) return no_table_for_rows(contents, ask.table);
   if (ask.hold)
     TH_TRY(change_source_hold(contents.writes, ask.table, ask.key, *ask.hold, contents.restored.place_of(index)));
-  OldClaims* const claims = table->second.old_claims.get();
+  OldClaims* const claims = table->old_claims.get();
   const Claim claim = claims != nullptr ? TH_TRY(claims->find(ask.key)) : Claim();
   if (claim && claim == ask.release) TH_TRY(claims->erase(ask.key));
   return encode(Result<Claim>(claim));
 }
 
 Result<Bytes> use_sources(Contents& contents, const UseSources& use, LogIndex index) {
-  const auto table = contents.tables.find(use.table);
-  if (table == contents.tables.end()) return no_table_for_rows(contents, use.table);
-  SourceTable& sources = contents.sources_of(table->second);
+  auto* const table = contents.tables.find(use.table);
+  if (table == nullptr) return no_table_for_rows(contents, use.table);
+  SourceTable& sources = contents.sources_of(*table);
   const auto* const take = std::get_if<TakeFeed>(&use.request);
   const WriteId write = take != nullptr || std::holds_alternative<ChangeSources>(use.request) ? use.write : WriteId();
   // Release 0.7.0 reads no block with a cell above a user's string. So a longer answer, which only a taken feed has,
@@ -293,24 +293,24 @@ Result<Bytes> give_turn(Contents& contents, const DrawTurn& draw, LogIndex index
 }
 
 Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogIndex index) {
-  const auto table = contents.tables.find(changes.table);
-  if (table == contents.tables.end()) return no_table_for_rows(contents, changes.table);
+  auto* const table = contents.tables.find(changes.table);
+  if (table == nullptr) return no_table_for_rows(contents, changes.table);
   if (TH_TRY(is_below_floor(contents, changes))) return below_floor();
-  if (const Result<> current = check_version_by(table->second.rows, *changes.version_by); !current)
+  if (const Result<> current = check_version_by(table->rows, *changes.version_by); !current)
     return encode(Outcome(std::unexpected(current.error())));
   if (*changes.asks_for_writers) {
-    Result<> sole = check_no_other_writers(table->second);
-    if (sole && has_lost_watch(table->second, changes))
+    Result<> sole = check_no_other_writers(*table);
+    if (sole && has_lost_watch(*table, changes))
       sole = fail(Code::bad_request, kOtherWriters,
                   "to empty the table would also erase rows that another source has just written");
     return encode(sole ? Result<ChangesOutcome>() : std::unexpected(sole.error()));
   }
-  return encode(TH_TRY(apply_changes(contents, table->second.rows, changes, contents.restored.place_of(index))));
+  return encode(TH_TRY(apply_changes(contents, table->rows, changes, contents.restored.place_of(index))));
 }
 
 void drop_table(Contents& contents, const DropTable& drop) {
-  if (const auto successor = contents.tables.find(*drop.successor); successor != contents.tables.end())
-    successor->second.first_generation = drop.first_generation;
+  if (auto* const successor = contents.tables.find(*drop.successor))
+    successor->first_generation = drop.first_generation;
   contents.dropped.insert(drop.table);
   const auto entry = contents.tables.extract(drop.table);
   if (!entry) return;
@@ -319,19 +319,19 @@ void drop_table(Contents& contents, const DropTable& drop) {
   if (entry.mapped().sources) entry.mapped().sources->table().retire();
 }
 
-std::optional<PutTable> later_definition(const Contents& contents, const AskDefinition& ask) {
-  const auto table = contents.tables.find(ask.table);
-  if (table == contents.tables.end() || table->second.version <= ask.known_version) return std::nullopt;
-  return PutTable{ask.table, table->second.version, table->second.rows.shape().schema};
+std::optional<PutTable> later_definition(Contents& contents, const AskDefinition& ask) {
+  auto* const table = contents.tables.find(ask.table);
+  if (table == nullptr || table->version <= ask.known_version) return std::nullopt;
+  return PutTable{ask.table, table->version, table->rows.shape().schema};
 }
 
 Result<Outcome> raise_floor(Contents& contents, const RaiseTableFloor& raise, LogIndex index) {
-  const auto table = contents.tables.find(raise.table);
-  if (table == contents.tables.end()) return unknown_table(raise.table);
-  table->second.floor = std::max(table->second.floor, raise.catalog_version);
+  auto* const table = contents.tables.find(raise.table);
+  if (table == nullptr) return unknown_table(raise.table);
+  table->floor = std::max(table->floor, raise.catalog_version);
   if (raise.stage.is_left_out()) return Outcome();
-  if (const auto stage = contents.tables.find(*raise.stage); stage != contents.tables.end())
-    stage->second.emptied.set(2, &Emptied::truncation, table->second.emptied->truncation);
+  if (auto* const stage = contents.tables.find(*raise.stage))
+    stage->emptied.set(2, &Emptied::truncation, table->emptied->truncation);
   TH_TRY(contents.writes.put(id_of_staging(raise.table), encode(*raise.stage),
                              contents.writes.surely_after(kStagingRetention.count()),
                              contents.restored.place_of(index)));
@@ -339,11 +339,11 @@ Result<Outcome> raise_floor(Contents& contents, const RaiseTableFloor& raise, Lo
 }
 
 Result<Outcome> expire_rows(Contents& contents, const ExpireRows& expire) {
-  const auto table = contents.tables.find(expire.table);
-  if (table == contents.tables.end()) return unknown_table(expire.table);
-  if (expire.version != 0 && expire.version != table->second.version) return Outcome(WriteOutcome{});
-  if (const auto& claims = table->second.old_claims) std::ignore = TH_TRY(claims->table().expire(expire.before));
-  return Outcome(WriteOutcome{.deleted = TH_TRY(table->second.rows.expire(expire.before))});
+  auto* const table = contents.tables.find(expire.table);
+  if (table == nullptr) return unknown_table(expire.table);
+  if (expire.version != 0 && expire.version != table->version) return Outcome(WriteOutcome{});
+  if (const auto& claims = table->old_claims) std::ignore = TH_TRY(claims->table().expire(expire.before));
+  return Outcome(WriteOutcome{.deleted = TH_TRY(table->rows.expire(expire.before))});
 }
 
 }  // namespace
@@ -365,14 +365,14 @@ SourceTable& Contents::sources_of(UserTable& table) const {
 
 Outcome Contents::put_table(const PutTable& put) {
   if (!put.table || dropped.contains(put.table)) return unknown_table(put.table);
-  const auto known = tables.find(put.table);
-  if (known != tables.end() && put.version <= known->second.version) return {};
+  auto* const known = tables.find(put.table);
+  if (known != nullptr && put.version <= known->version) return {};
   TH_TRY(validate(put.schema));
-  if (known == tables.end()) {
-    tables.emplace(put.table, UserTable{put.version, {home, shapes->get(put.table, put.schema)}});
-  } else if (rows::extends(put.schema, known->second.rows.shape().schema)) {
-    known->second.version = put.version;
-    known->second.rows.reshape(shapes->get(put.table, put.schema));
+  if (known == nullptr) {
+    tables.add(put.table, UserTable{put.version, {home, shapes->get(put.table, put.schema)}});
+  } else if (rows::extends(put.schema, known->rows.shape().schema)) {
+    known->version = put.version;
+    known->rows.reshape(shapes->get(put.table, put.schema));
   } else {
     return fail(Code::conflict, "schema_conflict", "a table can only gain nullable columns");
   }

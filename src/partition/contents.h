@@ -8,6 +8,7 @@
 #include "partition/holds.h"
 #include "partition/old_claims.h"
 #include "partition/source_table.h"
+#include "partition/touched_map.h"
 #include "partition/write_memory.h"
 
 namespace th {
@@ -45,6 +46,12 @@ struct Contents {
     DeletedVersions::Scope scope_of(const Command& command) const {
       return {*command.first_generation, emptied->truncation};
     }
+    template <class Self, class Visit>
+    void for_each_table(this Self& self, Visit& visit) {
+      visit(self.rows);
+      if (self.old_claims) visit(self.old_claims->table());
+      if (self.sources) visit(self.sources->table());
+    }
     void end_watch() { emptied.set(2, &Emptied::watching_feed, 0); }
   };
 
@@ -59,24 +66,37 @@ struct Contents {
   // Those of users, and those that go with them.
   template <class Visit>
   void for_each_erasable_table(Visit visit) {
-    for (auto& [id, table] : tables) {
-      visit(table.rows);
-      if (table.old_claims) visit(table.old_claims->table());
-      if (table.sources) visit(table.sources->table());
-    }
+    for (auto& [id, table] : tables.touch_all()) table.for_each_table(visit);
   }
   // Those, and then those of the write memory and of the deleted versions.
   template <class Visit>
   void for_each_table(Visit visit) {
     for_each_erasable_table(std::ref(visit));
-    visit(writes.keyed());
-    visit(writes.unkeyed());
-    visit(deleted.table());
+    for_each_own_table(visit);
+  }
+  template <class Visit>
+  void for_each_table(Visit visit) const {
+    for (const auto& [id, table] : tables.all()) table.for_each_table(visit);
+    for_each_own_table(visit);
+  }
+  // The same, without those of users that cannot have changed since the last version.
+  template <class Visit>
+  void for_each_touched_table(Visit visit) {
+    for (const TableId id : tables.touched()) {
+      if (UserTable* const table = tables.find(id)) table->for_each_table(visit);
+    }
+    for_each_own_table(visit);
+  }
+  template <class Self, class Visit>
+  void for_each_own_table(this Self& self, Visit& visit) {
+    visit(self.writes.keyed());
+    visit(self.writes.unkeyed());
+    visit(self.deleted.table());
   }
 
   std::shared_ptr<const rows::BlockHome> home;
   std::shared_ptr<rows::Shapes> shapes;
-  std::map<TableId, UserTable> tables;
+  TouchedMap<TableId, UserTable> tables;
   std::set<TableId> dropped;
   WriteMemory writes;
   DeletedVersions deleted;

@@ -31,7 +31,7 @@ class DeletedVersions {
   Result<> expire(std::int64_t clock_us);
 
   bool empty() const { return versions_.version().live_rows() == 0; }
-  rows::Table& table() { return versions_; }
+  auto& table(this auto& self) { return self.versions_; }
 
  private:
   rows::Table versions_;

@@ -204,7 +204,7 @@ FrozenContents::FrozenContents(Contents& contents, LogIndex applied)
       restored(contents.restored),
       holds(contents.holds) {
   contents.for_each_table([](rows::Table& table) { table.seal(); });
-  for (const auto& [id, table] : contents.tables) {
+  for (const auto& [id, table] : contents.tables.all()) {
     tables.push_back({id, table.version, table.rows.version().layout, table.floor,
                       table.old_claims ? table.old_claims->table().version().layout : nullptr,
                       table.sources ? table.sources->table().version().layout : nullptr, table.has_plain_rows,
@@ -251,7 +251,7 @@ Result<Contents> load_contents(const Checkpoint& checkpoint, const std::shared_p
       user.sources = std::make_unique<SourceTable>(
           TH_TRY(load_table(home, SourceTable::shape(*shapes), std::move(record.sources), present)));
     }
-    contents.tables.emplace(record.id, std::move(user));
+    contents.tables.add(record.id, std::move(user));
   }
   return contents;
 }

@@ -96,11 +96,6 @@ Partition::Partition(std::shared_ptr<Upkeep> upkeep, const std::string& folder, 
 
 Partition::~Partition() { upkeep_->count_unsaved(counted_bytes_, 0); }
 
-TableId PartitionVersion::successor_of(TableId table, TableId first_generation) const {
-  const auto found = std::ranges::find(swapped_in_, first_generation, &std::pair<TableId, TableId>::second);
-  return found != swapped_in_.end() && dropped_->contains(table) ? found->first : TableId();
-}
-
 std::shared_ptr<const PartitionVersion> Partition::version() const {
   const std::lock_guard lock(version_mutex_);
   return version_;
@@ -109,18 +104,10 @@ std::shared_ptr<const PartitionVersion> Partition::version() const {
 void Partition::publish() {
   auto next = std::make_shared<PartitionVersion>();
   next->index_ = applied_;
-  for (const auto& [id, table] : contents_->tables) {
-    next->table_versions_.emplace_back(id, table.version);
-    if (*table.first_generation) next->swapped_in_.emplace_back(id, *table.first_generation);
-    if (table.emptied->copying_feed != 0) next->half_copied_.push_back(id);
-    if (auto feeds = table.sources ? table.sources->feeds() : nullptr; feeds && !feeds->empty())
-      next->feeds_[id] = std::move(feeds);
-    if (table.rows.unused()) {
-      next->unused_tables_.emplace_back(id, table.rows.unused());
-    } else {
-      next->tables_.emplace_back(id, table.rows.version());
-    }
-  }
+  const bool has_same_contents = dropped_ != nullptr;
+  if (has_same_contents) next->groups_ = version_->groups_;
+  next->renew_groups(*contents_);
+  contents_->tables.forget_touched();
   // The set only grows, until the contents are replaced.
   if (!dropped_ || dropped_->size() != contents_->dropped.size())
     dropped_ = std::make_shared<const std::set<TableId>>(contents_->dropped);
@@ -138,6 +125,7 @@ void Partition::replace_contents(Contents contents) {
   if (contents_) contents_->for_each_table([](rows::Table& table) { table.retire(); });
   contents_ = std::make_unique<Contents>(std::move(contents));
   dropped_ = nullptr;
+  contents_->tables.touch_all();
   publish();
 }
 
@@ -151,7 +139,7 @@ Result<> Partition::restore(const Checkpoint& checkpoint) {
   remerged_bytes_ = 0;
   if (merges_wait_) host_->request_checkpoint();
   std::vector<rows::KeyFiles*> tables;
-  for (const auto& [id, table] : contents_->tables) {
+  for (const auto& [id, table] : contents_->tables.all()) {
     if (table.rows.unused()) continue;
     for (const auto& files : table.rows.version().keys->all()) tables.push_back(files.get());
   }
@@ -175,7 +163,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
       const auto decoded = TH_TRY(decode_entry<PartitionCommand>(command.bytes));
       const std::size_t holds = contents_->holds.size();
       outcome = TH_TRY(contents_->apply(decoded, command.index));
-      contents_->for_each_table([this](rows::Table& table) { catch_up(table); });
+      contents_->for_each_touched_table([this](rows::Table& table) { catch_up(table); });
       // A new hold keeps blocks in memory until they are saved, and one that has ended frees files.
       frees_room = frees_room || std::holds_alternative<DropTable>(decoded) || contents_->holds.size() != holds;
     }
@@ -186,23 +174,22 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
     host_->request_checkpoint();
     break;
   }
-  publish();
-
-  if (frees_room) host_->request_checkpoint();
-  contents_->for_each_table([&](rows::Table& table) { written_bytes += table.take_updated_bytes(); });
+  contents_->for_each_touched_table([&](rows::Table& table) { written_bytes += table.take_updated_bytes(); });
   upkeep_->count_written(written_bytes);
   bool untidy = false;
-  contents_->for_each_table([&](rows::Table& table) {
+  contents_->for_each_touched_table([&](rows::Table& table) {
     untidy = (table.locators() != nullptr && table.locators()->take_wish()) || untidy;
     untidy = table.take_changed() || worth_sealing(table, upkeep_->env().limits) || untidy;
   });
+  publish();
+  if (frees_room) host_->request_checkpoint();
   if (untidy && !untidy_.exchange(true)) upkeep_->wake();
   return outcomes;
 }
 
 // The size of an entry says little: a small update stores whole rows, and a small write may start a memory table.
 bool Partition::holds_too_much() {
-  contents_->for_each_table([this](rows::Table& table) { unmeasured_bytes_ += table.take_allocated_bytes(); });
+  contents_->for_each_touched_table([this](rows::Table& table) { unmeasured_bytes_ += table.take_allocated_bytes(); });
   if (unmeasured_bytes_ < kMeasureEveryBytes) return false;
   unmeasured_bytes_ = 0;
   return measure_unsaved() >= kMeasureEveryBytes && !upkeep_->has_spare_memory();
@@ -332,7 +319,7 @@ std::uint32_t Partition::purge_block(const rows::Block& block) {
   std::optional<rows::MergePlan> plan;
   {
     const std::lock_guard lock(mutex_);
-    contents_->for_each_table([&](const rows::Table& table) {
+    std::as_const(*contents_).for_each_table([&](const rows::Table& table) {
       const rows::Layout& layout = *table.version().layout;
       for (const rows::Segment& segment : layout.segments) {
         if (segment.block.get() == &block)
@@ -383,7 +370,7 @@ std::uint64_t Partition::unsaved_bytes() const {
 
 std::uint64_t Partition::measure_unsaved() const {
   std::uint64_t total = 0;
-  contents_->for_each_table([&](const rows::Table& table) { total += table.unsaved_bytes(); });
+  std::as_const(*contents_).for_each_table([&](const rows::Table& table) { total += table.unsaved_bytes(); });
   upkeep_->count_unsaved(std::exchange(counted_bytes_, total), total);
   return total;
 }
@@ -391,18 +378,19 @@ std::uint64_t Partition::measure_unsaved() const {
 bool Partition::has_stale_files() const {
   const std::lock_guard lock(mutex_);
   bool shed = false;
-  contents_->for_each_table([&](const rows::Table& table) { shed = shed || table.has_shed(); });
+  std::as_const(*contents_).for_each_table([&](const rows::Table& table) { shed = shed || table.has_shed(); });
   return shed;
 }
 
 void Partition::purge_key_files() const {
   const auto current = version();
-  for (const auto& [id, table] : current->tables_) std::ranges::for_each(table.keys->all(), &rows::KeyFiles::purge);
+  for (const auto& [id, table] : current->used_tables())
+    std::ranges::for_each(table.keys->all(), &rows::KeyFiles::purge);
 }
 
 void Partition::remove_derived_files() {
   const auto current = version();
-  for (const auto& [id, table] : current->tables_)
+  for (const auto& [id, table] : current->used_tables())
     std::ranges::for_each(table.keys->all(), &rows::KeyFiles::remove_all);
   const std::lock_guard lock(mutex_);
   contents_->for_each_table([](rows::Table& table) {
@@ -413,7 +401,7 @@ void Partition::remove_derived_files() {
 std::vector<std::weak_ptr<const rows::Block>> Partition::blocks() const {
   const std::lock_guard lock(mutex_);
   std::vector<std::weak_ptr<const rows::Block>> all;
-  contents_->for_each_table([&](const rows::Table& table) {
+  std::as_const(*contents_).for_each_table([&](const rows::Table& table) {
     for (const rows::Segment& segment : table.version().layout->segments) all.emplace_back(segment.block);
   });
   return all;

@@ -7,11 +7,13 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <ranges>
 #include <set>
 #include <span>
 
 #include "env/env.h"
 #include "partition/source_record.h"
+#include "partition/table_group.h"
 #include "replica/state_machine.h"
 #include "rows/column/scan_spec.h"
 #include "rows/version/merge_policy.h"
@@ -47,29 +49,35 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   // Code::unavailable while it has only a part of a follower's transaction. See Emptied::copying_feed.
   Result<> check_whole(TableId table) const;
   // The version of each table's schema.
-  std::map<TableId, std::uint64_t> table_versions() const { return {table_versions_.begin(), table_versions_.end()}; }
+  std::map<TableId, std::uint64_t> table_versions() const;
   // If it has dropped `table`: the generation that swaps have put in its place. Otherwise none.
   TableId successor_of(TableId table, TableId first_generation) const;
   // By name, the feeds whose records it keeps for the table. It may be null.
   using Feeds = std::shared_ptr<const FeedStates>;
-  Feeds feeds_of(TableId table) const { return feeds_.contains(table) ? feeds_.at(table) : nullptr; }
+  Feeds feeds_of(TableId table) const;
 
  private:
   friend class Partition;
   friend class Scanner;
 
+  using NumberedGroup = std::pair<std::uint32_t, std::shared_ptr<const TableGroup>>;
+
+  // Makes those of the touched tables again.
+  void renew_groups(const Contents& contents);
+  const TableGroup* group_of(TableId table) const;  // May be null.
+  // Pairs of an id and a version.
+  auto used_tables() const {
+    const auto used = [](const NumberedGroup& group) { return std::span(group.second->used); };
+    return groups_ | std::views::transform(used) | std::views::join;
+  }
+
   LogIndex index_;
-  absl::InlinedVector<std::pair<TableId, rows::TableVersion>, 1> tables_;
+  absl::InlinedVector<NumberedGroup, 1> groups_;  // Ascending, and none is empty.
   std::uint64_t write_id_bytes_ = 0;
   bool remembers_writes_ = false;
   bool is_held_ = false;
   const Limits* limits_ = nullptr;
-  std::vector<std::pair<TableId, std::shared_ptr<const rows::TableVersion>>> unused_tables_;
-  absl::InlinedVector<std::pair<TableId, std::uint64_t>, 1> table_versions_;
   std::shared_ptr<const std::set<TableId>> dropped_;
-  std::map<TableId, Feeds> feeds_;
-  std::vector<TableId> half_copied_;
-  std::vector<std::pair<TableId, TableId>> swapped_in_;  // Each with its first generation.
 };
 
 // Runs one ScanSpec over one partition after another, keeping its prepared filters and scratch space. One thread.

@@ -87,14 +87,14 @@ class Cutter {
 
 // Null if the partition lacks that table.
 rows::Table* table_of(Contents& contents, Owner owner, TableId id) {
-  const auto found = contents.tables.find(id);
-  if (id && found == contents.tables.end()) return nullptr;
+  auto* const found = contents.tables.find(id);
+  if (id && found == nullptr) return nullptr;
   if (owner == Owner::deleted_versions) return &contents.deleted.table();
   if (owner == Owner::unkeyed_writes) return &contents.writes.unkeyed();
   if (!id) return &contents.writes.keyed();
-  if (owner == Owner::old_claims) return &contents.old_claims_of(found->second).table();
-  if (owner == Owner::sources) return &contents.sources_of(found->second).table_to_fill();
-  return &found->second.rows;
+  if (owner == Owner::old_claims) return &contents.old_claims_of(*found).table();
+  if (owner == Owner::sources) return &contents.sources_of(*found).table_to_fill();
+  return &found->rows;
 }
 
 // The inner error is a local fault, and the outer one a refusal.
@@ -154,13 +154,12 @@ void start_replay(Contents& contents, const ReplayStart& start) {
   contents.restored.replaying = true;
   contents.dropped.insert(start.dropped.begin(), start.dropped.end());
   for (const RaiseTableFloor& floor : start.floors) {
-    if (const auto table = contents.tables.find(floor.table); table != contents.tables.end())
-      table->second.floor = floor.catalog_version;
+    if (auto* const table = contents.tables.find(floor.table)) table->floor = floor.catalog_version;
   }
-  for (auto& [id, table] : contents.tables) table.has_plain_rows.set(2, contains(*start.with_plain_rows, id));
+  for (auto& [id, table] : contents.tables.touch_all())
+    table.has_plain_rows.set(2, contains(*start.with_plain_rows, id));
   for (const auto& [id, emptied] : *start.emptied) {
-    if (const auto table = contents.tables.find(id); table != contents.tables.end())
-      table->second.emptied.set(2, emptied);
+    if (auto* const table = contents.tables.find(id)) table->emptied.set(2, emptied);
   }
 }
 
@@ -178,7 +177,7 @@ Result<std::vector<PartitionCommand>> decode_commands(const std::vector<Bytes>& 
 // A change of tables may have been on its way to the partitions.
 std::vector<PartitionCommand> changes_to(const Contents& contents, const std::vector<PutTable>& tables) {
   std::vector<PartitionCommand> commands(tables.begin(), tables.end());
-  for (const auto& [id, table] : contents.tables) {
+  for (const auto& [id, table] : contents.tables.all()) {
     if (std::ranges::count(tables, id, &PutTable::table) == 0) commands.emplace_back(DropTable{id});
   }
   return commands;
@@ -198,7 +197,7 @@ Result<> replay(Contents& contents, const std::vector<PartitionCommand>& command
 
 // Floors are versions of the old cluster's catalog.
 void end_replay(Contents& contents) {
-  for (auto& [id, table] : contents.tables) table.floor = 0;
+  for (auto& [id, table] : contents.tables.touch_all()) table.floor = 0;
   contents.restored.replaying = false;
 }
 

@@ -1,42 +1,8 @@
-#include "base/contains.h"
 #include "base/limits.h"
-#include "partition/contents.h"
 #include "partition/partition.h"
 #include "rows/scan/table_scan.h"
 
 namespace th {
-
-const rows::TableVersion* PartitionVersion::find(TableId table) const {
-  const auto id_of = [](const auto& entry) { return entry.first; };
-  const auto found = std::ranges::lower_bound(tables_, table, {}, id_of);
-  if (found != tables_.end() && found->first == table) return &found->second;
-  const auto unused = std::ranges::lower_bound(unused_tables_, table, {}, id_of);
-  return unused != unused_tables_.end() && unused->first == table ? unused->second.get() : nullptr;
-}
-
-Result<const rows::TableVersion*> PartitionVersion::require(TableId table) const {
-  if (const rows::TableVersion* const found = find(table)) return found;
-  return missing_table(*dropped_, table);
-}
-
-Result<> PartitionVersion::check_whole(TableId table) const {
-  if (!contains(half_copied_, table)) return {};
-  return fail(Code::unavailable, "table_copying",
-              "a follower has stored only a part of a large transaction or of a copy; see tallyhost status. Let it "
-              "finish, or end its source to use the rows that are there");
-}
-
-std::uint64_t PartitionVersion::stored_rows() const {
-  std::uint64_t total = 0;
-  for (const auto& [id, table] : tables_) total += table.live_rows();
-  return total;
-}
-
-std::uint64_t PartitionVersion::stored_bytes() const {
-  std::uint64_t total = write_id_bytes_;
-  for (const auto& [id, table] : tables_) total += table.layout->size_bytes;
-  return total;
-}
 
 Scanner::Scanner(const ScanSpec& spec) : spec_(spec) {}
 Scanner::Scanner(Scanner&& other) noexcept = default;
@@ -56,6 +22,8 @@ std::size_t Scanner::prefetch(std::span<const Upcoming> partitions) {
   const bool keyed = !partitions.empty() && partitions[0].keys;
   partitions = partitions.first(std::min(partitions.size(), keyed ? kMostUpcoming : kMostUpcoming / 4));
   for (const Upcoming& partition : partitions) rows::prefetch(partition.version, sizeof(PartitionVersion));
+  for (const Upcoming& partition : partitions)
+    rows::prefetch(partition.version->group_of(spec_.table), sizeof(TableGroup::used));
   absl::InlinedVector<rows::Prefetcher::Target, kMostUpcoming> whole;
   absl::InlinedVector<rows::KeyScan::Target, kMostUpcoming> by_key;
   for (const auto& [version, keys] : partitions) {

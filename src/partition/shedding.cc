@@ -58,7 +58,7 @@ Fn<Result<bool>()> Partition::shed() {
       return false;
     }
     const auto current = version();
-    for (const auto& [id, table] : current->tables_)
+    for (const auto& [id, table] : current->used_tables())
       std::ranges::for_each(table.keys->all(), &rows::KeyFiles::remove_outdated);
     TH_TRY(home_->keys->remove_leftovers());
     return true;

@@ -18,7 +18,7 @@ struct TableHeat {
 Bytes Partition::heat() const {
   std::vector<TableHeat> tables;
   const auto current = version();
-  for (const auto& [id, table] : current->tables_) {
+  for (const auto& [id, table] : current->used_tables()) {
     TableHeat heat{id, rows::heat_of(*table.layout)};
     for (const auto& files : table.keys->all()) {
       if (const auto demand = files->demanded()) heat.by_key[files->key_position()] = *demand;

@@ -55,8 +55,8 @@ class WriteMemory {
   std::int64_t clock_us() const { return clock_us_; }
   // For a restore, while it is empty.
   void set_clock(std::int64_t clock_us) { clock_us_ = clock_us; }
-  rows::Table& keyed() { return keyed_; }
-  rows::Table& unkeyed() { return unkeyed_; }
+  auto& keyed(this auto& self) { return self.keyed_; }
+  auto& unkeyed(this auto& self) { return self.unkeyed_; }
 
  private:
   rows::Table keyed_;

@@ -60,11 +60,11 @@ class Repartition::Run {
   Result<> cut() {
     const Contents& any = old_[PartitionId(0)];
     std::vector<PutTable> tables;
-    for (const auto& [id, table] : any.tables) tables.push_back({id, table.version, table.rows.shape().schema});
+    for (const auto& [id, table] : any.tables.all()) tables.push_back({id, table.version, table.rows.shape().schema});
     std::set<TableId> with_plain_rows;  // Nothing tells which of a donor's rows those are.
     std::map<TableId, Emptied> emptied;
     for (const PartitionId donor : donors_) {
-      for (const auto& [id, table] : old_[donor].tables) {
+      for (const auto& [id, table] : old_[donor].tables.all()) {
         // Every member is named, so that a new one does not compile until it has been thought of here.
         const auto& [version, rows, floor, old_claims, sources, has_plain_rows, last_emptied, first] = table;
         if (*has_plain_rows && rows.version().live_rows() > 0) with_plain_rows.insert(id);
