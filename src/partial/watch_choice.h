@@ -22,6 +22,7 @@ class WatchChoice {
   WatchChoice(abi::KeyKind kind, std::uint32_t keep, std::uint64_t fewest_keys)
       : keep_(keep), fewest_keys_(fewest_keys), keys_(kind) {}
 
+  std::uint32_t keep() const { return keep_; }
   // How many keys a sample should name, and of how many rows it should be.
   static std::size_t sample_keys(std::uint32_t keep);
   static std::uint64_t sample_rows(std::uint32_t keep);

@@ -117,12 +117,21 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   const TableId table = setup.job.inputs[0].table;
   absl::InlinedVector<const rows::TableVersion*, 8> tables;
   for (const OrderRun::Shard& shard : setup.shards) tables.push_back(shard.version->find(table));
-  const Subject subject =
-      TH_TRY(subject_of(*setup.program, setup.job, *tables[0]->layout->shape, setup.deadline - env_.loop.now()));
-  const auto count = [&](bool lacked) {
-    if (!std::exchange(pending.is_counted, true)) demand_->count(setup.job, subject, tables, lacked);
+  const auto subject_for = [&](const Job& job) {
+    return subject_of(*setup.program, job, *tables[0]->layout->shape, setup.deadline - env_.loop.now());
   };
+  Subject subject = TH_TRY(subject_for(setup.job));
   const std::shared_ptr<const Menu> menu = menu_();
+  std::optional<Job> unranked;
+  if (TopSum::is_refused(setup) && std::ranges::any_of(menu->layouts_of(subject.key), &TopLayout::cells)) {
+    TH_PROBE("sums.top_summed_whole");
+    unranked.emplace(setup.job).ranks.clear();
+    subject = TH_TRY(subject_for(*unranked));
+  }
+  const auto count = [&](bool lacked) {
+    if (!std::exchange(pending.is_counted, true))
+      demand_->count(unranked ? *unranked : setup.job, subject, tables, lacked);
+  };
   const Menu::Item item = menu->find(subject.key);
   const auto& layouts = menu->layouts_of(subject.key);
   if (!item || (item->has_tops() && layouts.empty())) {
@@ -138,7 +147,6 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   }
   if (!misses.empty()) return Again::after_the_disk;
   const TopLayout* const layout = choose_layout(layouts, subject.key, covers);
-  if (layout != nullptr && !layout->tops().empty() && TopSum::is_refused(setup)) return Served::too_costly;
 
   Reading reading(env_, setup, subject, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());

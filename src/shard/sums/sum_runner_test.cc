@@ -250,6 +250,21 @@ TEST(SumRunner, LargeTalliesAgreeWithAScanThroughEveryChange) {
   EXPECT_GT(probe_counts()["sums.large_read"], 500U);
 }
 
+TEST(SumRunner, ATopInACompositeOrderIsSummedWhole) {
+  SummingHost host(1, 256);
+  host.load(6000, 0);
+  host.watch_tops();
+  const Job job = job_for("/uneven", window(500, 7700));
+  host.list(job);
+  host.keep();
+  EXPECT_EQ(host.expect_same(job, host.versions(), /*counted=*/true), std::nullopt);
+  Job unranked = job;
+  unranked.ranks.clear();
+  host.list(unranked);
+  host.keep();
+  EXPECT_LT(host.expect_same(job, host.versions(), /*counted=*/true).value(), 3000U);
+}
+
 // Here a cut is known only to a strip.
 TEST(SumRunner, AgreesWithAScanInLargeBlocks) {
   SummingHost host(2, 16384);

@@ -151,6 +151,7 @@ std::optional<TopLayout::Listed> TopAudit::choose(const Top& top, bool& is_due) 
   if (!choice) return std::nullopt;
   TopLayout::Listed listed = top.listed;
   std::tie(listed.keys, listed.bucket_bits) = std::pair(std::move(choice->keys), choice->bucket_bits);
+  listed.keep = top.choice.keep();
   return listed;
 }
 

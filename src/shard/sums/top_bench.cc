@@ -47,7 +47,7 @@ struct Ledger {
                    {.spread = function.is_local ? kPartitions : 1});
     }
     auto [keys, bits] = choice.choose(nullptr, true).value();
-    return TopLayout::make({{0, 0, 1, function.is_local, bits, std::move(keys)}}).value();
+    return TopLayout::make({{0, 0, 1, function.is_local, bits, std::move(keys), function.keep}}).value();
   }
 };
 
@@ -64,11 +64,14 @@ void report(const char* way, std::span<const TopCall> calls, std::size_t cell) {
              costs.relays.count() / kCalls * static_cast<double>(cell) / kHosts, costs.coordinator.count() / kCalls);
 }
 
-void measure(const Ledger& ledger, std::size_t cell) {
+// `asked` may be less than the list was chosen for.
+void measure(Ledger ledger, std::uint32_t asked, std::size_t cell) {
   std::mt19937_64 random(1);
   const auto layout = ledger.survey(random);
   const WatchList& list = layout->tops()[0].list;
-  fmt::print("{}, k = {}: {} keys, {} buckets\n", ledger.name, ledger.function.keep, list.size(), list.buckets());
+  fmt::print("{}, k = {} of {}: {} keys, {} buckets\n", ledger.name, asked, ledger.function.keep, list.size(),
+             list.buckets());
+  ledger.function.keep = asked;
   for (const auto& [window, rows, scale] : {std::tuple("1% of an hour", kRowsOfAnHour / 100, 1),
                                             {"10% of an hour", kRowsOfAnHour / 10, 1},
                                             {"an hour", kRowsOfAnHour, 1},
@@ -95,9 +98,9 @@ void measure(const Ledger& ledger, std::size_t cell) {
 int main(int count, char** arguments) {
   const std::size_t cell = count > 1 ? std::stoul(arguments[1]) : 0;
   using th::sums::testing::measure;
-  for (const std::uint32_t keep : {20, 100}) {
-    measure({"merchants, Zipf 1.0", {.keep = keep}, {200'000, 1}}, cell);
-    measure({"merchants, Zipf 0.8", {.keep = keep}, {200'000, 0.8}}, cell);
-    measure({"accounts, Zipf 0.8", {.is_local = true, .keep = keep}, {10'000'000, 0.8}}, cell);
+  for (const auto& [keep, asked] : {std::pair(20U, 20U), {100, 100}, {100, 20}}) {
+    measure({"merchants, Zipf 1.0", {.keep = keep}, {200'000, 1}}, asked, cell);
+    measure({"merchants, Zipf 0.8", {.keep = keep}, {200'000, 0.8}}, asked, cell);
+    measure({"accounts, Zipf 0.8", {.is_local = true, .keep = keep}, {10'000'000, 0.8}}, asked, cell);
   }
 }

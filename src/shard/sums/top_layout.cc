@@ -11,7 +11,7 @@ Result<std::shared_ptr<const TopLayout>> TopLayout::make(const Edition& edition)
     const bool is_in_order = layout->tops_.empty() || layout->tops_.back().tally < listed.tally;
     const Top& top =
         layout->tops_.emplace_back(listed.tally, listed.first_measure, listed.measures, listed.is_local, layout->cells_,
-                                   TH_TRY(WatchList::make(listed.keys, listed.bucket_bits)));
+                                   TH_TRY(WatchList::make(listed.keys, listed.bucket_bits)), listed.keep);
     layout->cells_ = top.cell_of(top.measures);
     if (!is_in_order || top.measures == 0 || top.measures > abi::kMaxTallyColumns || layout->cells_ > kMostCells)
       return fail(Code::corrupt, "bad_watch_list", "the lists of watched keys do not fit a record");

@@ -19,6 +19,7 @@ class TopLayout {
     bool is_local = false;
     std::uint32_t bucket_bits = 0;
     Bytes keys;
+    std::uint32_t keep = 0;  // The longest top for which it was chosen.
 
     bool operator==(const Listed&) const = default;
   };
@@ -32,6 +33,7 @@ class TopLayout {
     bool is_local;
     std::size_t first_cell;
     WatchList list;
+    std::uint32_t keep;
 
     std::size_t cell_of(std::uint32_t measure) const {
       return first_cell + (measure == 0 ? 0 : std::size_t{measure} * list.size() + list.buckets());

@@ -41,6 +41,23 @@ std::int64_t highest_bucket(const Top& top, const TopCells& cells, const OpenBuc
   return highest;
 }
 
+// A top that is half as long as the list was chosen for has about twice the bar, and needs half the buckets.
+Result<> write_buckets(const Top& top, const TopCells& cells, std::uint32_t keep, TopSketch& sketch) {
+  const std::uint32_t halvings =
+      std::min<std::uint32_t>(std::bit_width(top.keep / std::max(keep, 1U) / 2), top.list.bucket_bits());
+  std::span<const std::int64_t> buckets = buckets_of(top, cells);
+  std::vector<std::int64_t> joined(halvings > 0 ? buckets.size() >> halvings : 0);
+  if (halvings > 0) {
+    TH_PROBE("sketch.joined_buckets");
+    if (magnitude_of(extremes_of(buckets), std::size_t{1} << halvings) > INT64_MAX) return beyond_64_bits();
+    for (std::size_t at = 0; at < buckets.size(); ++at) joined[at >> halvings] += buckets[at];
+    buckets = joined;
+    sketch.edition = WatchList::edition_of(top.list.encoded_keys(), top.list.bucket_bits() - halvings);
+  }
+  sketch.shift = append_floating(buckets, sketch.buckets);
+  return {};
+}
+
 }  // namespace
 
 TopSum::TopSum(const OrderRun::Setup& setup, const TopLayout& layout)
@@ -169,7 +186,7 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
     const auto sums = groups[0].cells().subspan(top.cell_of(measure), top.list.size());
     sketch.sums.insert(sketch.sums.end(), sums.begin(), sums.end());
   }
-  sketch.shift = append_floating(buckets_of(top, groups[0]), sketch.buckets);
+  TH_TRY(write_buckets(top, groups[0], tally.header.keep, sketch));
   if (names_keys()) sketch.keys = top.list.encoded_keys();
   if (outcome.open[0].by_bucket.empty()) return {};
   TH_TRY(outcome.opened.add_watched(groups, outcome.least, outcome.open.data()));

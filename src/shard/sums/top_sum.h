@@ -20,7 +20,7 @@ inline constexpr const char* kTooManyToOpen = "too_many_to_open";
 // A `shard` is a place in OrderRun::Setup::shards. After an error, the order has to run on all its rows.
 class TopSum {
  public:
-  // Whether it is a part of a composite order, which needs whole tallies.
+  // Whether it is a part of a composite order, which needs whole tallies and has no use for watched keys.
   static bool is_refused(const OrderRun::Setup& setup) { return setup.order.sources == kUndisclosed || setup.counted; }
 
   // Both outlive it.

@@ -63,7 +63,7 @@ struct Case {
         if (random() % gaps != 0) watched.emplace_back(id(rank, partition), 1);
       }
     }
-    return function.watching(watched, pick({0, 5, 8, 8, 10}));
+    return function.watching(watched, pick({0, 5, 8, 8, 10}), watched.size() % 3 == 0 ? 5 * function.keep : 0);
   }
 
   std::mt19937_64 random;
@@ -148,6 +148,16 @@ TEST(TopSum, BucketsAddUpWhereCeilingsWouldNot) {
   EXPECT_EQ(sums_in(call.partial.value()), (Sums{{7, 7}}));
   EXPECT_EQ(call.focuses.size(), 1);
   EXPECT_EQ(call.costs.rounds + call.scans, 0);
+}
+
+TEST(TopSum, AShortTopSendsFewerBuckets) {
+  const TopFunction function{.keep = 2};
+  const auto hosts = hosts_of(function.watching({{7, 0}, {8, 0}}, 10, 10), {{{7, 60}, {1, 4}}, {{8, 50}, {2, 5}}});
+  const TopCall call = call_top(function, hosts, 0, Limits().default_budget, {}, [](Bytes& reply) {
+    EXPECT_EQ(decode<disclosure::Reply>(reply).value().sketches->at(0).buckets.size(), 256);
+  });
+  EXPECT_EQ(sums_in(call.partial.value()), (Sums{{7, 60}, {8, 50}}));
+  EXPECT_EQ(call.focuses.size(), 1);
 }
 
 TEST(TopSum, AnUnwatchedKeyThatTiesWinsIfItIsSmaller) {

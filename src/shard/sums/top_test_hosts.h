@@ -67,10 +67,12 @@ struct TopFunction {
     return adder.finish();
   }
 
-  std::shared_ptr<const TopLayout> watching(const Sums& rows, std::uint32_t bucket_bits) const {
+  std::shared_ptr<const TopLayout> watching(const Sums& rows, std::uint32_t bucket_bits,
+                                            std::uint32_t longest = 0) const {
     const Bytes all = tally(rows, abi::kKeepAll);
     const abi::TallyView view = read_tallies(all).value()[0];
-    return TopLayout::make({{0, 0, measures, is_local, bucket_bits, key_list_of(view, all_rows(view))}}).value();
+    return TopLayout::make({{0, 0, measures, is_local, bucket_bits, key_list_of(view, all_rows(view)), longest}})
+        .value();
   }
 };
 
