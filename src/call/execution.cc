@@ -17,6 +17,9 @@ namespace {
 constexpr std::size_t kPublicationBytes = 192;  // Beside the body: three hashes, the id and the content type.
 constexpr Duration kSwapPollGap = 5ms;
 constexpr std::uint64_t kStagesForAPlan = 4;  // A query has one for each table of each SELECT.
+// A query needs more than Scheduler::kLongTask for a larger partial, so a first try would be wasted.
+constexpr std::size_t kMostQuickGroupsBytes = 2_MiB;
+
 // A query cannot declare its caps. It may take seconds, so these two are at their ceilings.
 constexpr abi::Budget kAskedByQueries{.rows = UINT64_MAX, .cpu_ms = UINT64_MAX};
 
@@ -144,14 +147,15 @@ Result<Execution::Next> Execution::start_query(const Allowance& allowed) const {
   const std::optional<pgwire::Inquiry> inquiry = TH_TRY(pgwire::inquiry_of(request));
   const query::Question question =
       inquiry ? pgwire::question_of(*inquiry, request) : TH_TRY(query::question_of(request));
-  if (inquiry && inquiry->only_describes) return pgwire::render(TH_TRY(query::describe(question, scope_.catalog)));
+  if (inquiry && inquiry->only_describes)
+    return Unkept{pgwire::render(TH_TRY(query::describe(question, scope_.catalog))), /*has_id=*/false};
   return bind_step(TH_TRY(query::Round::start(question, scope_.catalog, allowed)), allowed);
 }
 
 Result<Execution::Next> Execution::bind_step(query::Step step, const Allowance& allowed) const {
   if (const auto* const answer = std::get_if<query::Answer>(&step)) {
     const std::optional<pgwire::Inquiry> inquiry = TH_TRY(pgwire::inquiry_of(setup_.call.request.request));
-    if (inquiry) return Unkept{TH_TRY(pgwire::render(*answer, *inquiry, allowed))};
+    if (inquiry) return Unkept{TH_TRY(pgwire::render(*answer, *inquiry, allowed)), /*has_id=*/false};
     abi::Response response{200, "application/json", TH_TRY(query::to_json(*answer, allowed))};
     return answer->lists_rows && !setup_.call.key ? Next(Unkept{std::move(response)}) : Next(std::move(response));
   }
@@ -230,7 +234,11 @@ void Execution::follow(Result<Next> next) {
   if (auto* rows = std::get_if<Unkept>(&*next)) {
     if (Result<> room = body_lease_.adopt(rows->response.body.size()); !room) return refuse(std::move(room).error());
     unkept_ = std::move(rows->response);
-    return answer(in_the_place_of_rows());
+    if (rows->has_id) return answer(in_the_place_of_rows());
+    doing_ = "confirming that it still leads its result group";
+    return confirm([this](const auto& /*results*/) {
+      finish(StoredResult{setup_.id, setup_.call.request.principal, artifact()});
+    });
   }
   const std::uint64_t most_plans = env_.limits.plans_per_call * (scope_.is_query ? kStagesForAPlan : 1);
   if (++plans_ > most_plans) return refuse({Code::budget, "plans", fmt::format("a call may run {} plans", most_plans)});
@@ -373,7 +381,8 @@ void Execution::merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step>
     Loop& loop = env_.loop;
     Result<Combiner::Step> step = compute();
     std::optional<Handled> reduced;
-    if (auto* const finished = step ? std::get_if<Combiner::Finished>(&*step) : nullptr) {
+    auto* const finished = step ? std::get_if<Combiner::Finished>(&*step) : nullptr;
+    if (finished != nullptr && (!round || finished->partial.size() <= kMostQuickGroupsBytes)) {
       const Instant start = loop.now();
       input.partial.swap(finished->partial);
       reduced = Handled{.next = run_reducer(stage, round.get(), input, allowance().cut_to(Scheduler::kLongTask))};
@@ -461,11 +470,12 @@ void Execution::store_piece(abi::Response response, Pieces stored) {
   parts_.cluster.proposer().submit(std::move(proposals), allowance().time_left, std::move(then));
 }
 
+// A query without a table has run no function.
+Digest Execution::artifact() const { return scope_.version != nullptr ? scope_.version->artifact : query::hash_of(""); }
+
 void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
   const std::size_t body_bytes = response.body.size();
-  // A query without a table has run no function.
-  const Digest artifact = scope_.version != nullptr ? scope_.version->artifact : query::hash_of("");
-  StoredResult result{setup_.id, setup_.call.request.principal, artifact, std::move(response)};
+  StoredResult result{setup_.id, setup_.call.request.principal, artifact(), std::move(response)};
   result.pieces = pieces;
   if (scope_.wants_receipt) {
     std::ranges::sort(receipt_, {}, [](const PartitionReceipt& one) { return std::pair(one.round, one.id); });
@@ -542,17 +552,23 @@ void Execution::refuse(Error error) {
   if (plan_.round && scatter_) error = plan_.round->with_advice(std::move(error));
   if (error.retryable()) return finish(std::unexpected(std::move(error)));
   doing_ = "checking for an earlier result";
-  auto on_fenced = guarded([this, error = std::move(error)](std::vector<Fenced> fenced) {
-    const auto results = fenced[0].passed ? store() : nullptr;
+  confirm([this, error = std::move(error)](std::shared_ptr<const ResultStore> results) {
+    setup_.call.key ? look_up(std::move(results), error) : finish(std::unexpected(error));
+  });
+  gather_.reset();
+  scatter_.reset();
+}
+
+void Execution::confirm(Fn<void(std::shared_ptr<const ResultStore>)> then) {
+  auto on_fenced = guarded([this, then = std::move(then)](std::vector<Fenced> fenced) mutable {
+    auto results = fenced[0].passed ? store() : nullptr;
     if (!results) return finish(fail(Code::unavailable, "no_leader", "the call's result group changed its leader"));
     if (fenced[0].hint.term != setup_.floor.known_in && scope_.catalog->version < results->catalog_floor()) {
       return finish(fail(Code::unavailable, kSuperseded, "a service or table changed during the call"));
     }
-    setup_.call.key ? look_up(results, error) : finish(std::unexpected(error));
+    then(std::move(results));
   });
   parts_.replicas.fence({setup_.id.group}, env_.limits.fence_patience, std::move(on_fenced));
-  gather_.reset();
-  scatter_.reset();
 }
 
 void Execution::on_deadline() {

@@ -66,6 +66,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   // What a handler or reducer led to.
   struct Unkept {
     abi::Response response;
+    bool has_id = true;  // Its caller is told the call's id, and so may ask for the receipt.
   };
   using Next = std::variant<abi::Response, Unkept, BoundPlan>;
   struct Handled {
@@ -98,6 +99,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void account_for_plan(Duration reducing);
   void answer(abi::Response response);
   void store_piece(abi::Response response, Pieces stored);
+  Digest artifact() const;
   void publish(abi::Response response, std::optional<Pieces> pieces);
   void hand_over(Publish publication);
   void on_published(const Bytes& outcome, StoredResult proposed);
@@ -105,6 +107,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   bool settle_from_store(PublishOutcome stored);
   void take_other_plan(const Error& error);
   void refuse(Error error);
+  // Goes on if this node still leads the result group, and the call's catalog was not outdated when it began.
+  void confirm(Fn<void(std::shared_ptr<const ResultStore>)> then);
   // Ends the call if the store has anything under its key.
   void look_up(std::shared_ptr<const ResultStore> results, Error if_none);
   void finish(Result<StoredResult> result);
