@@ -80,7 +80,7 @@ Result<> Executor::parse(const std::string& name, std::string_view sql, std::vec
   if (statements_.contains(name))
     return refuse("duplicate_prepared_statement", "prepared statement {} already exists", quoted_text(name));
   const StatementText text = take_statement(sql).value_or(StatementText());
-  if (take_statement(sql)) return refuse("syntax_error", "cannot insert multiple commands into a prepared statement");
+  if (!is_blank(sql)) return refuse("syntax_error", "cannot insert multiple commands into a prepared statement");
   if (text.parameters > kMostParameters)
     return refuse("undefined_parameter", "a statement may have {} parameters", kMostParameters);
   types.resize(std::max<std::size_t>(types.size(), text.parameters));

@@ -96,6 +96,7 @@ Result<Parameter> read_number(const std::string& text, Oid type) {
   static const RE2 kInteger(R"(\s*\+?(-?\d+)\s*)");
   static const RE2 kNumber(R"(\s*\+?(-?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d+)?)\s*)");
   static const RE2 kNotFinite(R"((?i)\s*[+-]?(nan|inf|infinity)\s*)");
+  if (!text.empty() && std::ranges::all_of(text, absl::ascii_isdigit)) return Literal{false, text};
   Literal number;
   if (RE2::FullMatch(text, is_integer(type) ? kInteger : kNumber, &number.text)) return number;
   if (is_float(type) && RE2::FullMatch(text, kNotFinite)) return Literal{true, text};

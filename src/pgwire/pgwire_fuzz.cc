@@ -21,7 +21,7 @@ Bytes converse(std::string_view input) {
   Bytes output;
   for (bool has_more = true; has_more;) {
     input.remove_prefix(session.feed(input));
-    has_more = session.has_full_output() || session.waits();
+    has_more = session.has_yielded() || session.waits();
     for (const Bytes& piece : session.take_output()) output += piece;
     if (const std::optional<Request> request = session.take_request()) session.answer(answer_request(*request));
   }

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kVersion = 3 << 16;
 constexpr std::uint32_t kMostBytesBeforeLogIn = 10'000;  // As in PostgreSQL.
 constexpr std::uint32_t kMostSkippedBytes = 1_GiB;       // Likewise. A larger size is taken for garbage.
+constexpr int kStepsOfATurn = 64;
+constexpr std::uint64_t kOutputOfATurnBytes = 64_KiB;
 constexpr Duration kLogInTimeout = 10s;
 
 template <class Item, class Read>
@@ -31,7 +33,10 @@ Result<Formats> read_formats(Reader& fields) {
 
 std::size_t Session::feed(std::string_view input) {
   std::size_t used = 0;
-  while (!has_ended() && !waits() && !has_full_output()) {
+  has_yielded_ = false;
+  for (int steps = 0; !has_ended() && !waits(); ++steps) {
+    has_yielded_ = steps == kStepsOfATurn || output_.size_bytes() >= kOutputOfATurnBytes;
+    if (has_yielded_) break;
     const std::optional<std::size_t> more = step(input.substr(used));
     if (!more) break;
     used += *more;
@@ -73,25 +78,25 @@ Result<> Session::start(std::uint32_t version, Reader fields) {
   if (version >> 16 != kVersion >> 16)
     return refuse("feature_not_supported", "unsupported frontend protocol {}.{}", version >> 16, version & 0xffff);
   if (options_.refusal) return std::unexpected(*options_.refusal);
-  std::vector<std::pair<std::string, std::string>> wishes;
+  Settings wishes;
   std::vector<std::string_view> extensions;
   for (std::string_view name; !(name = fields.text()).empty();) {
     const std::string_view value = fields.text();
     if (name == "user" || name == "database") {
       (name == "user" ? started_.user : started_.database) = value;
     } else if (name == "options") {
-      std::ranges::move(TH_TRY(read_options(value)), std::back_inserter(wishes));
+      wishes.merge(TH_TRY(read_options(value)));
     } else if (name.starts_with("_pq_.")) {
       extensions.push_back(name);
     } else if (name != "replication" || value != "false") {
-      wishes.emplace_back(name, value);
+      wishes[absl::AsciiStrToLower(std::string(name))] = value;
     }
   }
   TH_TRY(fields.finish());
   if (started_.user.empty()) return refuse("invalid_authorization_specification", "give a principal as the user");
   if (started_.database.empty()) started_.database = started_.user;
-  for (auto& [name, value] : wishes) {
-    absl::AsciiStrToLower(&name);
+  TH_TRY(check_size(wishes));
+  for (const auto& [name, value] : wishes) {
     if (auto checked = TH_TRY(check_setting(name, value, started_.user))) started_.settings[name] = *std::move(checked);
   }
   if (version != kVersion || !extensions.empty()) {
@@ -161,11 +166,11 @@ void Session::refuse_awaited(const Error& error) {
 Result<> Session::dispatch(char letter, Reader fields) {
   switch (letter) {
     case 'Q': {
-      std::string_view script = fields.text();
+      const std::string_view script = fields.text();
       TH_TRY(fields.finish());
       script_left_ = script_ = script;
       runs_script_ = true;
-      return take_statement(script) ? Result<>() : executor_.query("");
+      return is_blank(script) ? executor_.query("") : Result<>();
     }
     case 'P': {
       const std::string name(fields.text());

@@ -34,10 +34,11 @@ class Session {
 
   explicit Session(Options options) : options_(std::move(options)), executor_(output_, std::move(options_.fits)) {}
 
-  // Works until it needs more input, has a request, or has a full output. Returns how much input it has used;
-  // the rest must come again. It may have work to do without any input.
+  // Works until it needs more input, has a request, or has done enough for one turn. Returns how much input it has
+  // used; the rest must come again. It may have work to do without any input.
   std::size_t feed(std::string_view input);
-  bool has_full_output() const { return output_.size_bytes() >= kOutputOfATurnBytes; }
+  // Whether feed() has stopped only so that others get a turn.
+  bool has_yielded() const { return has_yielded_; }
   std::vector<Bytes> take_output() { return output_.take(); }
   // The size of the message that it has seen only the start of, or zero.
   std::uint64_t awaited_bytes() const { return awaited_bytes_; }
@@ -59,7 +60,6 @@ class Session {
 
  private:
   enum class State : std::uint8_t { starting, awaiting_password, checking, ready, ended };
-  static constexpr std::uint64_t kOutputOfATurnBytes = 64_KiB;
 
   // These give the bytes that they have used, or nothing if they need more.
   std::optional<std::size_t> step(std::string_view input);
@@ -88,6 +88,7 @@ class Session {
   std::optional<CancelKey> cancels_;
   std::optional<Settings> reported_;
 
+  bool has_yielded_ = false;
   char letter_ = 0;  // Of the latest message.
   std::uint64_t awaited_bytes_ = 0;
   std::uint64_t skipped_bytes_ = 0;  // Still to come, of a message that has been refused.

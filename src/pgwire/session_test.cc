@@ -69,7 +69,7 @@ class Player {
       do {
         input_.erase(0, session_.feed(input_));
         note_output();
-      } while (serve());
+      } while (serve() || session_.has_yielded());
     } while (!unsent_.empty());
   }
 

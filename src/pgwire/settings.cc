@@ -166,13 +166,13 @@ std::vector<Setting> show_all_settings(const Settings& settings) {
 
 std::span<const std::string_view> reported_settings() { return kReported; }
 
-Result<std::vector<Setting>> read_options(std::string_view options) {
+Result<Settings> read_options(std::string_view options) {
   static const RE2 kOption(R"(\s*(?:-c\s*|--)([^\s=]+)=((?:[^\s\\]|\\.)*)\s*)");
-  std::vector<Setting> settings;
+  Settings settings;
   re2::StringPiece rest(options.data(), options.size());
   for (std::string name, value; RE2::Consume(&rest, kOption, &name, &value);) {
     RE2::GlobalReplace(&value, R"(\\(.))", R"(\1)");
-    settings.emplace_back(absl::StrReplaceAll(name, {{"-", "_"}}), value);
+    settings[absl::AsciiStrToLower(absl::StrReplaceAll(name, {{"-", "_"}}))] = value;
   }
   if (trimmed({rest.data(), rest.size()}).empty()) return settings;
   return refuse("syntax_error", "options are written like -c name=value, and not {}", quoted_text(options));
@@ -183,6 +183,12 @@ std::size_t size_bytes_of(const Settings& settings) {
   std::size_t size_bytes = 0;
   for (const auto& [name, value] : settings) size_bytes += name.size() + value.size() + kBytesOfAnEntry;
   return size_bytes;
+}
+
+Result<> check_size(const Settings& settings) {
+  constexpr std::size_t kMostBytes = 8_KiB;
+  if (size_bytes_of(settings) <= kMostBytes) return {};
+  return refuse("program_limit_exceeded", "the settings of a session may have {} bytes", kMostBytes);
 }
 
 Duration statement_timeout_of(const Settings& settings) {

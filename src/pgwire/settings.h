@@ -26,9 +26,11 @@ std::vector<Setting> show_all_settings(const Settings& settings);
 std::span<const std::string_view> reported_settings();
 
 // The `options` of a first message, such as "-c statement_timeout=5s".
-Result<std::vector<Setting>> read_options(std::string_view options);
+Result<Settings> read_options(std::string_view options);
 
 std::size_t size_bytes_of(const Settings& settings);
+// They travel with every query.
+Result<> check_size(const Settings& settings);
 Duration statement_timeout_of(const Settings& settings);
 Result<absl::TimeZone> zone_of(const Settings& settings);
 

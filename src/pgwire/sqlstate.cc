@@ -44,7 +44,6 @@ constexpr auto kStates = std::to_array<State>({
     {"object_not_in_prerequisite_state", "55000"},
     {"cant_change_runtime_param", "55P02"},
     {"query_canceled", "57014"},
-    {"admin_shutdown", "57P01"},
     {"cannot_connect_now", "57P03"},
     {"idle_session_timeout", "57P05"},
     // The reasons of calls

@@ -78,6 +78,12 @@ std::string without_quotes(std::string_view text, bool has_escapes) {
   return has_escapes && absl::CUnescape(plain, &unescaped) ? unescaped : plain;
 }
 
+Tokens after_semicolons(std::string_view script) {
+  Tokens tokens(script);
+  while (tokens.peek().is(";")) tokens.next();
+  return tokens;
+}
+
 }  // namespace
 
 bool Token::is(std::string_view wanted) const {
@@ -116,9 +122,10 @@ bool Tokens::take(std::initializer_list<std::string_view> words) {
   return true;
 }
 
+bool is_blank(std::string_view script) { return after_semicolons(script).is_over(); }
+
 std::optional<StatementText> take_statement(std::string_view& script) {
-  Tokens tokens(script);
-  while (tokens.peek().is(";")) tokens.next();
+  Tokens tokens = after_semicolons(script);
   script = tokens.rest();
   if (tokens.is_over()) return std::nullopt;
   StatementText statement;

@@ -44,6 +44,8 @@ struct StatementText {
   std::uint32_t parameters = 0;  // The highest $n.
 };
 
+// Whether it has no statement.
+bool is_blank(std::string_view script);
 // Removes the first statement that is not empty from `script`.
 std::optional<StatementText> take_statement(std::string_view& script);
 

@@ -7,9 +7,6 @@
 namespace th::pgwire {
 namespace {
 
-// They travel with every query.
-constexpr std::size_t kMostSettingsBytes = 8_KiB;
-
 std::unexpected<Error> outside_a_block() {
   return refuse("no_active_sql_transaction", "savepoints can only be used in transaction blocks");
 }
@@ -25,8 +22,8 @@ Result<> Transaction::set(const std::string& name, const std::optional<std::stri
   const auto change = [&](Settings settings) -> Result<Settings> {
     settings.erase(name);
     if (value || first_.contains(name)) settings[name] = value ? *value : first_.at(name);
-    if (size_bytes_of(settings) <= kMostSettingsBytes) return settings;
-    return refuse("program_limit_exceeded", "the settings of a session may have {} bytes", kMostSettingsBytes);
+    TH_TRY(check_size(settings));
+    return settings;
   };
   Settings lasting = is_local ? current_.lasting : TH_TRY(change(current_.lasting));
   current_ = {std::move(lasting), TH_TRY(change(current_.seen))};

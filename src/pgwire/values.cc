@@ -18,7 +18,9 @@ using query::kSecondUs;
 
 constexpr int kBase = 10'000;
 constexpr std::uint16_t kNegative = 0x4000;
-constexpr int kMostNumericDigits = 400;  // On either side of the point. Beyond that, not even a float has a number.
+// These bound the time that a parameter takes on a loop.
+constexpr int kMostNumericDigits = 64;  // On either side of the point.
+constexpr std::size_t kMostElements = 100'000;
 
 // It has an exponent from `plain_below` on.
 template <class Float>
@@ -95,6 +97,10 @@ class TimeText {
 
 std::unexpected<Error> malformed_array(std::string_view text) {
   return refuse("invalid_text_representation", "{} is not an array of one dimension", quoted_text(text));
+}
+
+std::unexpected<Error> too_many_elements() {
+  return refuse("program_limit_exceeded", "an array may have {} elements", kMostElements);
 }
 
 void skip_spaces(std::string_view& rest) {
@@ -196,10 +202,10 @@ Result<std::string> read_numeric(std::string_view binary) {
     return weight >= power && weight - power < count ? digits[weight - power] : 0;
   };
   std::string text = fmt::format("{}{}", sign == kNegative ? "-" : "", digit_at(std::max(weight, 0)));
-  for (int power = weight - 1; power >= 0; --power) text += fmt::format("{:04}", digit_at(power));
+  for (int power = weight - 1; power >= 0; --power) text += std::to_string(kBase + digit_at(power)).substr(1);
   if (scale == 0) return text;
   const std::size_t size = (text += '.').size() + scale;
-  for (int power = -1; text.size() < size; --power) text += fmt::format("{:04}", digit_at(power));
+  for (int power = -1; text.size() < size; --power) text += std::to_string(kBase + digit_at(power)).substr(1);
   return text.substr(0, size);
 }
 
@@ -212,6 +218,7 @@ Result<Elements> read_text_array(std::string_view text) {
   if (trimmed(rest.substr(1)) == "}") return elements;
   do {
     rest.remove_prefix(1);
+    if (elements.size() == kMostElements) return too_many_elements();
     if (!take_element(rest, elements)) return malformed_array(text);
   } while (rest.starts_with(','));
   if (rest != "}") return malformed_array(text);
@@ -224,6 +231,7 @@ Result<Elements> read_binary_array(std::string_view binary) {
   fields.bytes(8);  // Whether it has nulls, and the type of its elements.
   if (dimensions > 1) return refuse("feature_not_supported", "an array may have one dimension");
   const std::uint32_t count = dimensions == 0 ? 0 : fields.number<std::uint32_t>();
+  if (count > kMostElements) return too_many_elements();
   fields.bytes(4 * dimensions);  // Its first index.
   Elements elements;
   while (elements.size() < count && fields.is_sound()) {

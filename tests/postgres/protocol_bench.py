@@ -37,7 +37,8 @@ SCHEMA = {
 }
 PAYMENTS = """create table payments as
     select (n * 7919 % 50000)::int8 as card, n as id, timestamptz '2026-01-01 00:00Z' + n * interval '1.001 s' as ts,
-           'merchant-' || hashint8(n) % 2500 as merchant, (abs(hashint8(n + 1)) % 100000 / 100.0)::numeric(12,2) as amount,
+           'merchant-' || hashint8(n) % 2500 as merchant,
+           (abs(hashint8(n + 1)) % 100000 / 100.0)::numeric(12,2) as amount,
            abs(hashint8(n + 2)) % 1000 / 1000::float8 as score
     from generate_series(1::int8, {rows}) n;
     create index on payments (card); create index on payments (ts); analyze"""

@@ -1,12 +1,14 @@
 """A session of PostgreSQL's protocol is held to the rules of a call over HTTP."""
 
 import contextlib
+import json
 import select
 import socket
 import struct
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
@@ -15,6 +17,7 @@ from conftest import StartCluster
 from harness import PATIENCE_S, TALLYHOST, Cluster, Ports, eventually, send, tallyhost
 from pg_shop import ROWS, create_payments, session
 from pg_wire import SYNC, Wire, extended, message, parse, query
+from tallyhost import Client
 
 COUNT = "select count(*) from payments"
 COUNTED = [(b"%d" % len(ROWS),)]
@@ -72,9 +75,9 @@ def test_rights_and_revocations_reach_an_open_connection(shop: Cluster) -> None:
 
 def test_a_statement_is_counted_as_a_call(shop: Cluster) -> None:
     with session(shop, 3) as wire:
-        before = shop.metric("calls_total", 3)
+        before = shop.metric("call_seconds_count", 3)
         wire.exchange(query("begin") + extended(COUNT) + query("commit"))
-        assert shop.metric("calls_total", 3) == before + 1
+        assert shop.metric("call_seconds_count", 3) == before + 1
         assert shop.metric("postgres_connections", 3) == 1
     eventually(lambda: shop.metric("postgres_connections", 3) == 0)
 
@@ -131,9 +134,11 @@ def test_a_statement_that_waits_can_be_cancelled_or_time_out(start_cluster: Star
         assert cancelled.outcome(COUNT) == limited.outcome(COUNT) == COUNTED
 
 
-def test_a_query_that_no_one_waits_for_stops_on_its_coordinator(start_cluster: StartCluster) -> None:
-    hour = {"longest_deadline": "1h", "give_up_host_after": "1h"}
-    cluster = start_cluster(nodes=3, replicas=1, gateways=1, limits=hour)
+def test_a_slow_query_runs_for_as_long_as_someone_waits(start_cluster: StartCluster) -> None:
+    patient = dict.fromkeys(("longest_deadline", "give_up_host_after", "token_lease"), "10min") | {
+        "absent_after": "4min"
+    }
+    cluster = start_cluster(nodes=3, replicas=1, gateways=1, limits=patient)
     create_payments(cluster)
 
     def running() -> float:
@@ -149,7 +154,36 @@ def test_a_query_that_no_one_waits_for_stops_on_its_coordinator(start_cluster: S
         with cluster.queued(4, "POST", "/v1/query", {"sql": COUNT}):
             eventually(running)
         eventually(lambda: not running())
-    cluster.resume(3)
+
+    with session(cluster, 4) as wire, ThreadPoolExecutor() as pool:
+        client = Client(cluster.url(4), cluster.token, patience_s=0)  # So it makes one attempt.
+        counts = [
+            pool.submit(lambda: int(wire.outcome(COUNT)[0][0])),
+            pool.submit(lambda: client.query(COUNT).json()["rows"][0]["count(*)"]),
+            pool.submit(lambda: json.loads(cluster.cli("query", COUNT).stdout)["rows"][0]["count(*)"]),
+        ]
+        eventually(lambda: running() == len(counts))
+        ended = cluster.metric("calls_total", 4) + cluster.metric("calls_total", 1)
+        hurried = cluster.request(
+            "POST", "/v1/query", {"sql": COUNT}, headers={"Tallyhost-Deadline-Ms": "2000"}, node=2
+        )
+        assert hurried.retryable
+        assert cluster.metric("calls_total", 4) + cluster.metric("calls_total", 1) == ended
+        cluster.resume(3)
+        assert [count.result() for count in counts] == [len(ROWS)] * 3
+
+
+def test_a_node_that_stops_first_sends_the_answer_that_it_has_begun(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, cores=4)
+    create_payments(cluster)
+    with session(cluster) as wire, ThreadPoolExecutor() as pool:
+        tables = ", ".join(f"payments t{number}" for number in range(5))
+        wire.socket.sendall(query(f"select repeat('x', 4000) from {tables}"))
+        assert wire.receive()[0] == "T"
+        stopped = pool.submit(cluster.stop, 1)
+        eventually(lambda: "stopping" in cluster.log(1))
+        assert wire.until_ready()[-2:] == [("C", b"SELECT 7776\0"), ("Z", b"I")]
+        stopped.result()
 
 
 def test_a_failover_is_not_seen_and_no_write_is_missed(start_cluster: StartCluster) -> None:

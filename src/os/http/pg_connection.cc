@@ -46,14 +46,14 @@ std::size_t PgConnection::on_input(std::string_view bytes) {
   return work(bytes);
 }
 
-// A turn ends with a piece of output, so that a long pipeline neither holds the loop nor outruns its reader.
+// Nothing is done while output waits, so that a long pipeline does not outrun its reader.
 std::size_t PgConnection::work(std::string_view input) {
   if (lingers_) return input.size();
   std::size_t used = 0;
   bool has_more = false;
   if (stream_->unsent_bytes() == 0) {
     used = session_.feed(input);
-    has_more = session_.has_full_output() || !reserve_input();
+    has_more = !reserve_input() || session_.has_yielded();
     if (std::optional<pgwire::Request> request = session_.take_request()) send_request(*std::move(request));
     send_output();
   }
