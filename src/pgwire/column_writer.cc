@@ -107,7 +107,8 @@ struct ColumnWriter::Forms {
   }
 
   static Result<Append> of_time(Writer writer, bool is_binary) {
-    if (writer.column_->type.kind != Kind::time) return other_result_type();
+    if (const Kind kind = writer.column_->type.kind; kind != Kind::time && kind != Kind::local_time)
+      return other_result_type();
     if (!is_binary) return [](Writer own, Bytes& out, Row row) { append_time(out, narrow(own, row), own.zone_); };
     if (!all_values(*writer.column_, [](Int128 time_us) { return time_us - kEpochDays * kDayUs > INT64_MIN; }))
       return refuse("datetime_field_overflow", "timestamp out of range");

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "query/catalog/layouts.h"
 #include "query/run/row_stage.h"
 #include "query/test_table.h"
 
@@ -259,29 +260,34 @@ TEST(Query, AParameterHasTheTypeOfItsPlace) {
         .parameter_types;
   };
   using namespace oid;  // NOLINT(google-build-using-namespace)
-  EXPECT_THAT(types_of("select $1 from t where a = $2 and f > $3 and e between $4 and $5 and b like $6 and d = $7 "
-                       "and c in ($8, 1) and e::date = $9 limit $10"),
-              ElementsAre(kText, kInt8, kNumeric, kTimestampTz, kTimestampTz, kText, kBool, kFloat8, kDate, kInt8));
+  EXPECT_THAT(
+      types_of("select $1 from t where a = $2 and f > $3 and e between $4 and $5 and b like $6 and d = $7 "
+               "and c in ($8, 1) and e::date = $9 limit $10"),
+      ElementsAre(oid::kText, kInt8, kNumeric, kTimestampTz, kTimestampTz, oid::kText, kBool, kFloat8, kDate, kInt8));
   EXPECT_THAT(types_of("select date_trunc($1, e + $2), round(f * $3, $4), $5::date, $7::bigint from t"),
-              ElementsAre(kText, kInterval, kNumeric, kInt8, kDate, kText, kInt8));
+              ElementsAre(oid::kText, kInterval, kNumeric, kInt8, kDate, oid::kText, kInt8));
+  EXPECT_THAT(types_of("select a from t where a = any($1) and a <> all($2::bigint[]) and b = any($3) and g = $4"),
+              ElementsAre(1016, 1016, 1009, kInt4));
   EXPECT_THAT(types_of("select a from t where a = $1 and e > $2", {kInt4, 0}), ElementsAre(kInt4, kTimestampTz));
 }
 
-TEST(Query, TablesInMemoryNeedNoRightAndNoHost) {
-  const auto table = [](std::vector<std::string> names, const std::string& values) {
-    return MemoryTable{std::move(names), std::get<Answer>(start_sql("values " + values).value()).rows};
+TEST(Query, TheCatalogNeedsNoHostAndShowsOnlyWhatMayBeRead) {
+  Catalog catalog = test_catalog(/*level=*/2);
+  catalog.tables["secret"] = catalog.tables["t"];
+  const auto answer_to = [&](const std::string& sql) {
+    const Result<Step> step =
+        Round::start({.sql = sql, .readable = " t "}, std::make_shared<const Catalog>(catalog), kTestAllowance);
+    EXPECT_TRUE(!step || std::holds_alternative<Answer>(*step));
+    return rows_of(step);
   };
-  const auto memory = std::make_shared<const MemoryTables>(
-      MemoryTables{{"pg_catalog.pg_class", table({"oid", "relname"}, "(1, 'a'), (2, 'b'), (3, 'c')")},
-                   {"pg_catalog.pg_attribute", table({"attrelid", "attnum"}, "(1, 1), (1, 2), (3, 1)")}});
-  const Question question{.sql =
-                              "select relname, (select count(*) from pg_attribute where attrelid = c.oid) n "
-                              "from pg_catalog.pg_class c where relname <> $1 order by 1",
-                          .parameters = {Literal{true, "c"}},
-                          .memory = memory};
-  const Result<Step> step = Round::start(question, std::make_shared<const Catalog>(), kTestAllowance);
-  EXPECT_TRUE(std::holds_alternative<Answer>(step.value()));
-  EXPECT_EQ(rows_of(step), R"({"rows":[{"relname":"a","n":2},{"relname":"b","n":0}]})");
+  EXPECT_EQ(answer_to("select string_agg(relname, ' ') as s from pg_class where relname ~ '^(t|secret)(_|$)'"),
+            R"({"rows":[{"s":"t t_pkey"}]})");
+  for (const Layout& layout : layouts()) {
+    const std::string all = answer_to(fmt::format("table {}.{}", layout.schema.name, layout.name)).value();
+    EXPECT_THAT(all, testing::Not(testing::HasSubstr("secret"))) << layout.name;
+  }
+  EXPECT_EQ(answer_to("select to_regclass('secret') as c, has_table_privilege('secret', 'select') as p"),
+            R"({"rows":[{"c":null,"p":false}]})");
 }
 
 TEST(Query, AJoinThatMultipliesRowsMeetsACap) {

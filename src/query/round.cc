@@ -1,6 +1,8 @@
 #include "query/round.h"
 
 #include "base/contains.h"
+#include "query/catalog/catalog_rows.h"
+#include "query/run/explain.h"
 #include "query/tables.h"
 
 namespace th::query {
@@ -8,26 +10,40 @@ namespace {
 
 // What stays the same from a query's start to its end.
 struct Asked {
+  Asked(const Question& question, Statement statement, std::shared_ptr<const Catalog> catalog)
+      : question{.readable = question.readable, .now_us = question.now_us, .session = question.session},
+        statement(std::move(statement)),
+        catalog(std::move(catalog)),
+        objects(*this->catalog, question.readable, question.session) {}
+
+  // Without a stored table, no host has to know its terms.
+  Level level() const { return tables.empty() ? this_release().newest : catalog->level; }
+
   Question question;  // Without its text.
   Statement statement;
   std::shared_ptr<const Catalog> catalog;
+  Objects objects;
   std::vector<std::string> tables;
+  std::map<const Layout*, MemoryTable> memory;
 };
 
 // All rights are checked before anything else is said of the statement.
-Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog,
+Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog, Work& work,
                                          bool describes = false) {
-  Asked asked{{.readable = question.readable,
-               .now_us = question.now_us,
-               .session = question.session,
-               .memory = question.memory},
-              TH_TRY(parse(question.sql, {question.parameters, question.parameter_types, describes})),
-              std::move(catalog)};
-  for (const TableName& name : asked.statement.parsed->tables) {
-    Table table = TH_TRY(find_table(name, question, *asked.catalog));
-    if (table.schema != nullptr && !contains(asked.tables, table.name)) asked.tables.push_back(std::move(table.name));
+  auto asked = std::make_shared<Asked>(
+      question, TH_TRY(parse(question.sql, {question.parameters, question.parameter_types, describes})),
+      std::move(catalog));
+  for (const TableName& name : asked->statement.parsed->tables) {
+    if (const Layout* const layout = find_layout(name, question.readable, *asked->catalog)) {
+      asked->memory[layout];
+      continue;
+    }
+    Table table = TH_TRY(find_stored_table(name, question.readable, *asked->catalog));
+    if (!contains(asked->tables, table.name)) asked->tables.push_back(std::move(table.name));
   }
-  return std::make_shared<const Asked>(std::move(asked));
+  for (auto& [layout, table] : asked->memory)
+    table = TH_TRY(catalog_table(*layout, describes ? nullptr : &asked->objects, work));
+  return asked;
 }
 
 // One pass of the planner. It asks for the rows of trees in the same order each time, up to the first that is unknown.
@@ -37,12 +53,17 @@ class Planning final : public Surroundings {
            std::uint64_t call_bytes, Remedies remedies = {})
       : asked_(asked), known_(known), crowded_(crowded), call_bytes_(call_bytes), remedies_(remedies) {}
 
-  Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.catalog->level); }
-  const Tree& unknown() const { return unknown_; }
+  Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.level()); }
+  // The trees whose rows it has asked for in vain. Only the first is planned for good.
+  const std::vector<Tree>& unknown() const { return unknown_; }
 
   Result<Table> find_table(const TableName& name) const override {
-    return query::find_table(name, asked_.question, *asked_.catalog);
+    const Layout* const layout = find_layout(name, asked_.question.readable, *asked_.catalog);
+    if (layout != nullptr) return Table{layout->name, nullptr, &asked_.memory.at(layout)};
+    return find_stored_table(name, asked_.question.readable, *asked_.catalog);
   }
+
+  const Objects& objects() const override { return asked_.objects; }
 
   const Session* session() const override { return asked_.question.session ? &*asked_.question.session : nullptr; }
 
@@ -54,7 +75,7 @@ class Planning final : public Surroundings {
 
   const Relation* rows_of(const Tree& tree) override {
     if (given_ < known_.size()) return &known_[given_++];
-    if (!unknown_) unknown_ = tree;
+    unknown_.push_back(tree);
     return nullptr;
   }
 
@@ -65,7 +86,7 @@ class Planning final : public Surroundings {
   const std::uint64_t call_bytes_;
   const Remedies remedies_;
   std::size_t given_ = 0;
-  Tree unknown_;
+  std::vector<Tree> unknown_;
 };
 
 bool is_laid_out(const abi::TallyView& tally, const abi::TallyLayout& layout) {
@@ -84,6 +105,7 @@ constexpr std::uint32_t kMostPasses = 24;
 
 // The next that could mend what the stage has met.
 std::optional<Remedies> with_remedy(Remedies tried, const StagePlan& stage, const Error& error) {
+  if (stage.is_looked_up && is_too_much(error) && !std::exchange(tried.narrows_lookups, true)) return tried;
   if (stage.lists_rows) return std::nullopt;
   if (error.reason == "overflow") return std::exchange(tried.splits, true) ? std::nullopt : std::optional(tried);
   if (!is_too_much(error)) return std::nullopt;
@@ -115,8 +137,10 @@ struct Round::Progress {
 };
 
 Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
-  const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog), /*describes=*/true));
+  Work work({});
+  const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog), work, /*describes=*/true));
   QueryPlan plan = TH_TRY(Planning(*asked, {}, {}, 0).run());
+  if (asked->statement.parsed->is_explained) plan.headings = {explanation_heading()};
   std::vector<Oid> types = question.parameter_types;
   types.resize(std::max(types.size(), asked->statement.text.highest_parameter()));
   for (std::uint32_t number = 0; Oid & type : types) {
@@ -130,7 +154,14 @@ Result<Description> describe(const Question& question, std::shared_ptr<const Cat
 Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,
                           const Allowance& allowance) {
   Work work(allowance);
-  return advance({TH_TRY(ask(question, std::move(catalog)))}, work);
+  Progress progress{TH_TRY(ask(question, std::move(catalog), work))};
+  for (const auto& [layout, table] : progress.asked->memory) progress.size_bytes += table.rows.size_bytes();
+  if (!progress.asked->statement.parsed->is_explained) return advance(std::move(progress), work);
+  Planning planning(*progress.asked, {}, {}, allowance.budget.call_bytes);
+  const Tree last = TH_TRY(planning.run()).tree;
+  std::vector<Tree> trees = planning.unknown();
+  trees.push_back(last);
+  return explain(trees, work);
 }
 
 Result<Step> Round::resume(std::string_view partial, const Allowance& allowance) const {
@@ -193,8 +224,8 @@ Result<Step> Round::advance(Progress progress, Work& work) {
     if (!progress.tree) {
       Planning planning(*progress.asked, progress.known, progress.crowded, work.budget().call_bytes, progress.remedies);
       QueryPlan plan = TH_TRY(planning.run());
-      progress.tree = planning.unknown() ? planning.unknown() : plan.tree;
-      if (!planning.unknown()) progress.whole = std::move(plan);
+      progress.tree = planning.unknown().empty() ? plan.tree : planning.unknown()[0];
+      if (planning.unknown().empty()) progress.whole = std::move(plan);
       TH_TRY(work.spend(kCellsOfAPass));
     }
     round.stage_ = progress.stages.first_missing(progress.tree);

@@ -10,18 +10,13 @@
 // whose other nodes run between them. Safe from any thread.
 namespace th::query {
 
-// Tables beside the catalog's, by names such as "pg_catalog.pg_class". Everyone may read them. A name without a schema
-// is also looked for in pg_catalog.
-using MemoryTables = std::map<std::string, MemoryTable, std::less<>>;
-
 struct Question {
   std::string sql;
   std::vector<Parameter> parameters;
   std::vector<Oid> parameter_types;  // Zero, or none, leaves it to the parameter's place.
   std::string readable;              // See spell_readable().
   std::int64_t now_us = 0;
-  std::optional<Session> session;              // With one, names and times follow PostgreSQL's rules.
-  std::shared_ptr<const MemoryTables> memory;  // Or null.
+  std::optional<Session> session;  // With one, names and times follow PostgreSQL's rules.
 };
 
 struct Description {

@@ -13,39 +13,41 @@ std::unexpected<Error> unknown_table(const std::string& name) {
   return fail(Code::not_found, "unknown_table", "there is no table named {}", quoted_text(name));
 }
 
-Result<Table> find_stored(const std::string& name, std::string_view readable, const Catalog& catalog) {
-  const auto is_like = [&](const auto& table) { return absl::EqualsIgnoreCase(table.first, name); };
-  auto found = catalog.tables.find(name);
-  if (found == catalog.tables.end() && std::ranges::count_if(catalog.tables, is_like) == 1)
-    found = std::ranges::find_if(catalog.tables, is_like);
-  const bool exists = found != catalog.tables.end();
-  const bool is_listed =
-      exists ? readable.contains(fmt::format(" {} ", found->first))
-             : absl::AsciiStrToLower(std::string(readable)).contains(fmt::format(" {} ", absl::AsciiStrToLower(name)));
-  if (!readable.contains(" * ") && !is_listed)
-    return fail(Code::forbidden, "no_right", "the caller does not have the right to read {}", quoted_text(name));
-  if (!exists) return unknown_table(name);
-  return Table{found->first, &found->second.schema};
-}
-
 }  // namespace
 
 std::string spell_readable(const Rights& rights) {
   return rights.admin ? " * " : fmt::format(" {} ", fmt::join(rights.read, " "));
 }
 
-Result<Table> find_table(const TableName& name, const Question& question, const Catalog& catalog) {
-  const std::string full = fmt::format("{}.{}", name.schema.empty() ? "pg_catalog" : name.schema, name.name);
-  if (question.memory && question.memory->contains(full)) return Table{full, nullptr, &question.memory->at(full)};
-  if (!name.schema.empty()) return unknown_table(full);
-  return find_stored(name.name, question.readable, catalog);
+Result<Table> find_stored_table(const TableName& table, std::string_view readable, const Catalog& catalog) {
+  const std::string& name = table.name;
+  if (!table.schema.empty()) return unknown_table(fmt::format("{}.{}", table.schema, name));
+  const auto is_like = [&](const auto& known) { return absl::EqualsIgnoreCase(known.first, name); };
+  auto found = catalog.tables.find(name);
+  if (found == catalog.tables.end() && std::ranges::count_if(catalog.tables, is_like) == 1)
+    found = std::ranges::find_if(catalog.tables, is_like);
+  const bool exists = found != catalog.tables.end();
+  if (exists ? !may_read(readable, found->first)
+             : !may_read(absl::AsciiStrToLower(std::string(readable)), absl::AsciiStrToLower(name)))
+    return fail(Code::forbidden, "no_right", "the caller does not have the right to read {}", quoted_text(name));
+  if (!exists) return unknown_table(name);
+  return Table{found->first, &found->second.schema};
+}
+
+const Layout* find_layout(const TableName& name, std::string_view readable, const Catalog& catalog) {
+  for (const Layout& layout : layouts()) {
+    if (layout.name == name.name && layout.schema.name == (name.schema.empty() ? kPgCatalog.name : name.schema))
+      return find_stored_table(name, readable, catalog) ? nullptr : &layout;
+  }
+  return nullptr;
 }
 
 Result<> check_right(const abi::Request& request, const Catalog& catalog) {
   const Question question = TH_TRY(question_of(request));
   const Statement statement = TH_TRY(parse(question.sql, {question.parameters, question.parameter_types}));
   for (const TableName& name : statement.parsed->tables) {
-    const Result<Table> table = find_table(name, question, catalog);
+    if (find_layout(name, question.readable, catalog) != nullptr) continue;
+    const Result<Table> table = find_stored_table(name, question.readable, catalog);
     if (!table && table.error().code != Code::not_found) return std::unexpected(table.error());
   }
   return {};

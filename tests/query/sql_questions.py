@@ -71,6 +71,8 @@ def ask(cluster: Cluster, sql: str, **options: Any) -> Response:
 
 
 def is_same(ours: Any, theirs: Any) -> bool:
+    if isinstance(theirs, list):
+        return isinstance(ours, list) and len(ours) == len(theirs) and all(map(is_same, ours, theirs))
     if isinstance(theirs, float):
         if not math.isfinite(theirs):
             return ours is None
@@ -88,6 +90,8 @@ def is_same(ours: Any, theirs: Any) -> bool:
 def has_type(value: Any, name: str) -> bool:
     if value is None:
         return True
+    if name.endswith("[]"):
+        return all(has_type(element, name[:-2]) for element in value)
     if name.startswith("decimal"):
         precision, scale = map(int, name[8:-1].split(","))
         written = Decimal(value).as_tuple()

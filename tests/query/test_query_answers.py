@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
+from sql_extras import Extras
 from sql_functions import Functions
 from sql_questions import Questions, Twins, ask
 from sql_relations import Relations, add_accounts, add_small_tables
@@ -46,6 +47,14 @@ def test_random_rows_joins_subqueries_and_windows(cluster: Cluster, seed: int) -
     relations = Relations(random.Random(seed), twins.table)
     outcomes = Counter(twins.compare(relations.query()) for _ in range(400))
     assert outcomes["rows"] > 250
+
+
+@SEEDS
+def test_random_outer_joins_sets_dependent_subqueries_and_lists(cluster: Cluster, seed: int) -> None:
+    twins = Twins(cluster, f"x{seed}", seed, rows=1000)
+    add_small_tables(twins, seed)
+    extras = Extras(random.Random(seed), twins.table)
+    assert Counter(twins.compare(extras.query()) for _ in range(250))["rows"] > 150
 
 
 @SEEDS
@@ -95,6 +104,7 @@ def test_sums_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> N
     add_small_tables(twins, seed)
     relations = Relations(random.Random(-seed), twins.table)
     queries += [relations.query() for _ in range(10)]
+    queries += [Extras(random.Random(-seed), twins.table).first_rows()]
     leader = cluster.status()["partitions"][0]["leader"]
     for step in (None, None, None, cluster.kill, None, cluster.start):
         if step:

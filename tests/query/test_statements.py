@@ -2,7 +2,7 @@
 
 The first is the table `t`: a line of `name:type` for its columns, and a line for each row. Each other one is a
 statement, a line of four dashes, and a line for each row of the answer as it is printed, or `refused: TEXT`.
-Cells are separated by ` | `.
+Cells are separated by ` | `. Elsewhere than after FROM or JOIN, the table is called `@t`.
 """
 
 import json
@@ -46,7 +46,8 @@ def test_statements_give_their_answers(cluster: Cluster, file: Path) -> None:
     table, wrong = create(cluster, first), []
     for case in cases:
         sql, expected = case.split("\n----\n")
-        got = answer(cluster, re.sub(r"\bfrom t\b", f"from {table}", sql))
+        got = answer(cluster, re.sub(r"\b(from|join) t\b", rf"\1 {table}", sql).replace("@t", table))
+        got = got.replace(table, "@t")
         is_refused_so = got.startswith("refused: ") and expected.startswith("refused: ") and expected[9:] in got
         if got != expected and not is_refused_so:
             wrong.append(f"{case}\n---- but it gives\n{got}")

@@ -54,7 +54,7 @@ ROOMS = {
     "shard": ["run", "sums", "tree", "host"],
     "os": ["disk", "loop", "net", "http", "store", "process"],
     "cluster": ["routing", "membership", "placement", "status"],
-    "query": ["sql", "run", "plan"],
+    "query": ["postgres", "sql", "run", "catalog", "plan"],
     "ingest": ["formats", "proposal", "read", "write", "sources"],
 }
 

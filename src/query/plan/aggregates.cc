@@ -1,6 +1,9 @@
 #include "query/plan/aggregates.h"
 
 #include "base/contains.h"
+#include "query/plan/array_terms.h"
+#include "query/plan/builtins.h"
+#include "query/plan/functions.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -21,14 +24,20 @@ class AggregateBinder {
   AggregateBinder(Terms& terms, const Syntax& call, AggregatedRows& rows) : terms_(terms), call_(call), rows_(rows) {}
 
   Result<TermId> bind(Args args, OfNone sum_of_none) {
+    const Args sorts = args.last(call_.sorts.size());
+    args = args.first(args.size() - sorts.size());
     if (call_.filtered) filter_ = args.back();
     args = args.first(args.size() - (call_.filtered ? 1 : 0));
+    if (is_list_aggregate(call_.name)) return list(args, sorts);
     const std::size_t wanted = contains(kPercentiles, call_.name) && call_.name != "median" ? 2 : 1;
     if (args.size() != wanted && (!args.empty() || call_.name != "count"))
       return bad_sql("{} takes {}", call_.name, wanted == 1 ? "one argument" : "a value and a fraction");
     if (call_.distinct && !contains(kPlain, call_.name)) return unsupported("DISTINCT in " + call_.name);
     value_ = args.empty() ? TH_TRY(terms_.integer(1)) : TH_TRY(storable(terms_, args[0]));
     if (is({"count"})) return count();
+    if (!is({"any_value"})) TH_TRY(check_order(terms_, value_));
+    if (is({"mode"}) && !call_.descending) return aggregate({Fold::mode, TH_TRY(filtered(value_))});
+    if (is({"mode"})) return unsupported("mode in descending order");
     if (is({"bool_and", "every", "bool_or"})) value_ = TH_TRY(terms_.condition(value_, call_.name));
     if (is({"min", "bool_and", "every", "any_value"})) return aggregate({Fold::min, TH_TRY(filtered(value_))});
     if (is({"max", "bool_or"})) return aggregate({Fold::max, TH_TRY(filtered(value_))});
@@ -44,6 +53,38 @@ class AggregateBinder {
   Result<TermId> count() {
     const TermId counted = call_.distinct || terms_[value_].nullable ? value_ : TH_TRY(terms_.integer(1));
     return aggregate({Fold::count, TH_TRY(filtered(counted)), call_.distinct});
+  }
+
+  // The start of an item of Fold::list. Without ORDER BY, distinct values ascend.
+  Result<std::vector<TermId>> sort_key(TermId value, Args sorts) {
+    if (call_.distinct && std::ranges::any_of(sorts, [&](TermId id) { return id != value; }))
+      return bad_sql("with DISTINCT, {} can only be ordered by its value", call_.name);
+    const std::vector<SortClause> ways = call_.sorts.empty() ? std::vector<SortClause>(1) : call_.sorts;
+    std::vector<TermId> parts;
+    for (std::size_t at = 0; const TermId id : call_.distinct ? Args(&value, 1) : sorts) {
+      const SortClause& way = ways[std::min(at++, ways.size() - 1)];
+      TH_TRY(check_order(terms_, id));
+      const TermId key = TH_TRY(terms_.call(Function::sort_key, {id}, call_.name, {.high = {way.descending ? 1 : 0}}));
+      parts.push_back(TH_TRY(terms_.coalesce(key, TH_TRY(text_constant(terms_, way.nulls_first ? "!" : "~")))));
+    }
+    parts.push_back(TH_TRY(text_constant(terms_, " ")));
+    return parts;
+  }
+
+  // The aggregate `array` stands for ARRAY(SELECT ...).
+  Result<TermId> list(Args args, Args sorts) {
+    const bool is_string = is({"string_agg"});
+    if (args.size() != (is_string ? 2 : 1))
+      return bad_sql("{} takes {}", call_.name, is_string ? "a value and a separator" : "one argument");
+    std::vector<TermId> parts = TH_TRY(sort_key(args[0], sorts));
+    parts.push_back(TH_TRY(is_string ? to_text(terms_, args[0]) : element_term(terms_, args[0])));
+    const Type type = is_string ? kText : array_of(terms_.type(args[0]));
+    const Aggregate items{.fold = Fold::list,
+                          .term = TH_TRY(filtered(TH_TRY(concatenated(terms_, parts)))),
+                          .distinct = call_.distinct,
+                          .separator = is_string ? TH_TRY(text_at(terms_, args[1], "a separator")) : ","};
+    const TermId result = TH_TRY(rows_.add(items, {Op::aggregate, type, /*nullable=*/true}));
+    return is({"array"}) ? terms_.coalesce(result, TH_TRY(text_constant(terms_, "{}"))) : result;
   }
 
   // Null in a group with fewer values.
@@ -62,7 +103,7 @@ class AggregateBinder {
                                  : is({"sum", "avg"}) ? total(is_time ? OfNone::null : sum_of_none)
                                                       : spread());
     if (!is_time) return result;
-    return terms_.retype(TH_TRY(terms_.to_exact(result, 0)), type.is_time() ? Type{Kind::time} : type);
+    return terms_.retype(TH_TRY(terms_.to_exact(result, 0)), type.kind == Kind::date ? terms_.local_type() : type);
   }
 
   Result<TermId> total(OfNone sum_of_none) {
@@ -187,8 +228,13 @@ class AggregateBinder {
 
 }  // namespace
 
+bool is_list_aggregate(std::string_view function) {
+  return contains(Names{"string_agg", "array_agg", "array"}, function);
+}
+
 bool is_aggregate(std::string_view function) {
-  return contains(kPlain, function) || contains(kSpreads, function) || contains(kPercentiles, function);
+  return is_list_aggregate(function) || function == "mode" || contains(kPlain, function) ||
+         contains(kSpreads, function) || contains(kPercentiles, function);
 }
 
 int bits_of(Fold fold, int of_term) {
@@ -201,6 +247,15 @@ int bits_of(Fold fold, int of_term) {
 Result<TermId> bind_aggregate(Terms& terms, const Syntax& call, std::span<const TermId> args, AggregatedRows& rows,
                               OfNone sum_of_none) {
   return AggregateBinder(terms, call, rows).bind(args, sum_of_none);
+}
+
+Result<TermId> of_no_rows(Terms& terms, const Aggregate& aggregate, TermId result) {
+  return terms.constant({terms.type(result), aggregate.fold <= Fold::sum ? std::optional<Int128>(0) : std::nullopt});
+}
+
+Result<> check_order(const Terms& terms, TermId id) {
+  if (is_array(terms.type(id))) return unsupported("the order of arrays");
+  return {};
 }
 
 Result<TermId> storable(const Terms& terms, TermId id) {

@@ -12,6 +12,7 @@ struct Aggregate {
   TermId term = 0;
   bool distinct = false;
   Pick pick;
+  std::string separator;  // Of a list.
 
   // Whether the aggregates of parts of a group give that of the whole. Any other is computed by fold() on the
   // coordinator, from each distinct value and the number of its rows.
@@ -35,11 +36,19 @@ int bits_of(Fold fold, int of_term);
 
 enum class OfNone : std::uint8_t { null, zero };
 
-// `args` are those of the call, with its FILTER.
+// Whether the order of its rows shows in its value.
+bool is_list_aggregate(std::string_view function);
+
+// `args` are those of the call, with its FILTER, and then the values of its ORDER BY.
 Result<TermId> bind_aggregate(Terms& terms, const Syntax& call, std::span<const TermId> args, AggregatedRows& rows,
                               OfNone sum_of_none = OfNone::null);
 
+// A constant with the type of `result`.
+Result<TermId> of_no_rows(Terms& terms, const Aggregate& aggregate, TermId result);
+
 // An error unless a column can hold its values.
 Result<TermId> storable(const Terms& terms, TermId id);
+// An error unless its values can be sorted.
+Result<> check_order(const Terms& terms, TermId id);
 
 }  // namespace th::query

@@ -4,8 +4,12 @@
 
 #include "base/contains.h"
 #include "ingest/formats/bad_input.h"
+#include "query/plan/dependent.h"
+#include "query/plan/derived.h"
 #include "query/plan/functions.h"
+#include "query/plan/grouping_sets.h"
 #include "query/plan/headings.h"
+#include "query/plan/series.h"
 #include "query/plan/sources.h"
 #include "query/plan/subqueries.h"
 #include "query/plan/windows.h"
@@ -39,27 +43,35 @@ bool is_aggregate_call(const Syntax& value) {
   return value.kind == Form::function && !value.over && is_aggregate(value.name);
 }
 bool is_window_call(const Syntax& value) { return value.over != nullptr; }
+bool is_list_call(const Syntax& value) { return is_aggregate_call(value) && is_list_aggregate(value.name); }
 
 class SelectBinder final : ExpressionBinder, AggregatedRows {
  public:
-  SelectBinder(Context& context, const Select& select, Scope* outer)
-      : ExpressionBinder(context), select_(select), scope_(context.terms, outer), is_nested_(outer != nullptr) {}
+  SelectBinder(Context& context, const Select& select, Outside* outside, bool is_nested)
+      : ExpressionBinder(context),
+        select_(select),
+        outside_(outside),
+        scope_(context.terms, outside),
+        is_nested_(is_nested) {}
 
   Result<Block> run() && {
     if (context_.depth >= kMostDepth) return bad_sql("its selects are nested too deeply");
     context_.depth += kDepthOfASelect;
     first_ = context_.next_owner();
-    has_groups_ = !select_.groups.empty() || select_.having || has_part(select_, is_aggregate_call);
-    TH_TRY(bind_sources(context_, *this, select_.from, has_groups_, block_, scope_));
-    TH_TRY(list_items());
-    if (select_.where) block_.add_condition(TH_TRY(bind_condition(*select_.where, of_rows("WHERE"), "WHERE")));
-    TH_TRY(bind_keys());
-    TH_TRY(bind_outputs());
-    TH_TRY(bind_having());
-    TH_TRY(bind_sorts());
-    block_.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
-    block_.offset = TH_TRY(count_at(select_.offset, "OFFSET")).value_or(0);
-    if (block_.has_windows && !is_nested_) move_windows_to_hosts(context_, block_, owner_);
+    has_groups_ =
+        !select_.groups.empty() || !select_.sets.empty() || select_.having || has_part(select_, is_aggregate_call);
+    has_part(select_, [this](const Syntax& part) {
+      if (part.kind == Form::function && is_series(part.name)) series_.push_back(&part);
+      return false;
+    });
+    TH_TRY(bind_sources(context_, *this, select_.from,
+                        {has_groups_ || !series_.empty(), has_part(select_, is_list_call)}, block_, scope_));
+    if (select_.is_bracket) {
+      block_.outputs = TH_TRY(scope_.all_names());
+      block_.sorts.clear();
+    } else {
+      TH_TRY(bind_clauses());
+    }
     context_.depth -= kDepthOfASelect;
     return std::move(block_);
   }
@@ -71,6 +83,21 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     std::string alias;
     Block::Output column;
   };
+
+  Result<> bind_clauses() {
+    TH_TRY(list_items());
+    TH_TRY(bind_series());
+    if (select_.where) block_.add_condition(TH_TRY(bind_condition(*select_.where, of_rows("WHERE"), "WHERE")));
+    TH_TRY(bind_keys());
+    TH_TRY(bind_outputs());
+    TH_TRY(bind_having());
+    TH_TRY(bind_sorts());
+    TH_TRY(bind_distinct_on());
+    block_.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
+    block_.offset = TH_TRY(count_at(select_.offset, "OFFSET")).value_or(0);
+    if (block_.has_windows && !is_nested_) move_windows_to_hosts(context_, block_, owner_);
+    return {};
+  }
 
   Place of_rows(std::string_view clause) const { return {clause, items_.size()}; }
   Place of_groups(ColumnWins wins) const { return {.aliases = items_.size(), .column_wins = wins}; }
@@ -90,10 +117,35 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     return {};
   }
 
+  // They run side by side, as far as the longest.
+  Result<> bind_series() {
+    if (series_.empty()) return {};
+    if (has_groups_ || has_part(select_, is_window_call))
+      return unsupported(fmt::format("{} beside groups or windows (put it in FROM)", series_[0]->name));
+    std::vector<TermId> sizes;
+    for (const Syntax* const call : series_)
+      sizes.push_back(TH_TRY(series_size(terms_, call->name, TH_TRY(bind_all(call->args, {call->name})))));
+    block_.sources.push_back(TH_TRY(series_source(context_, TH_TRY(call_function(terms_, "greatest", sizes, 0)))));
+    ordinal_ = TH_TRY(terms_.add(block_.sources.back().columns[0]));
+    return {};
+  }
+
+  Result<TermId> bind_series_call(const Syntax& call) override {
+    if (!ordinal_ || !contains(series_, &call))
+      return bad_sql("{} can only stand in FROM or among the columns", call.name);
+    const std::vector<TermId> args = TH_TRY(bind_all(call.args, {call.name}));
+    const TermId value = TH_TRY(series_value(terms_, call.name, args, *ordinal_));
+    if (series_.size() == 1) return value;
+    const TermId is_within = TH_TRY(terms_.compare("<=", *ordinal_, TH_TRY(series_size(terms_, call.name, args))));
+    return terms_.choose(is_within, value, TH_TRY(terms_.null()));
+  }
+
   Result<TermId> bind_item(std::size_t item, Place place) {
     place.aliases = item;
     place.column_wins = ColumnWins::always;
-    return items_[item].value != nullptr ? bind(*items_[item].value, place) : items_[item].column.term;
+    if (items_[item].value != nullptr) return bind(*items_[item].value, place);
+    const TermId column = items_[item].column.term;
+    return sets_ && place.clause.empty() ? sets_->find(column).value_or(column) : column;
   }
 
   Result<TermId> bind_condition(const Syntax& value, Place place, std::string_view clause) {
@@ -102,7 +154,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   // DISTINCT over plain rows is a GROUP BY, which hosts can do.
   Result<> bind_keys() {
-    const bool has_windows = has_part(select_, is_window_call);
+    const bool has_windows = has_part(select_, is_window_call) || !select_.distinct_on.empty();
     const bool by_items = select_.distinct && !has_groups_ && !has_windows && !block_.is_grouped;
     block_.distinct = select_.distinct && !by_items;
     if (select_.distinct || !select_.sorts.empty()) block_.sorts.clear();
@@ -110,13 +162,26 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     block_.is_grouped |= has_groups_;
     if (has_groups_ || has_windows) owner_ = TH_TRY(context_.new_owner());
     const std::string_view clause = by_items ? "SELECT DISTINCT" : "GROUP BY";
+    std::vector<TermId> written;
     for (std::size_t at = 0; at < (by_items ? items_.size() : select_.groups.size()); ++at) {
       const std::optional<std::size_t> item = by_items ? at : TH_TRY(ordinal(select_.groups[at], clause));
       const TermId key = TH_TRY(item ? bind_item(*item, {clause}) : bind(select_.groups[at], of_rows(clause)));
+      written.push_back(key);
       if (!contains(block_.keys, key)) block_.keys.push_back(TH_TRY(storable(terms_, key)));
     }
     context_.walk(block_.keys, [this](TermId id) { return parts_of_keys_.insert(id).second; });
+    if (select_.sets.size() > 1) sets_ = TH_TRY(GroupingSets::apply(context_, block_, written, select_.sets));
     return {};
+  }
+
+  Result<std::optional<TermId>> bind_by_sets(const Syntax& value, Place place) override {
+    const bool is_grouping = value.kind == Form::function && value.name == "grouping";
+    if (!sets_ || !place.clause.empty())
+      return is_grouping ? bad_sql("GROUPING needs ROLLUP, CUBE or GROUPING SETS") : Result<std::optional<TermId>>();
+    place.clause = "GROUP BY";
+    if (is_grouping) return sets_->grouping(terms_, TH_TRY(bind_all(value.args, place)));
+    const Result<TermId> written = bind(value, place);
+    return written ? sets_->find(*written) : std::nullopt;
   }
 
   Result<> bind_outputs() {
@@ -155,13 +220,31 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   Result<> bind_sorts() {
     for (const auto& [value, descending, nulls_first] : select_.sorts) {
-      std::optional<std::size_t> item = TH_TRY(ordinal(value, "ORDER BY"));
-      if (!item && value.kind == Form::column) item = TH_TRY(find_alias(value, items_.size()));
-      if (!item && value.kind == Form::column && !scope_.find(value)) item = find_output(value.name);
-      const TermId term = item ? block_.outputs[*item].term : TH_TRY(storable(terms_, TH_TRY(bind_sort(value))));
-      block_.sorts.push_back({term, descending, nulls_first});
+      block_.sorts.push_back({TH_TRY(bind_by_outputs(value, "ORDER BY")), descending, nulls_first});
+      TH_TRY(check_order(terms_, block_.sorts.back().term));
     }
     return {};
+  }
+
+  Result<> bind_distinct_on() {
+    if (select_.distinct_on.empty()) return {};
+    std::vector<TermId> keys;
+    if (const std::optional<TermId> number = binding()) keys.push_back(*number);
+    for (const Syntax& value : select_.distinct_on) keys.push_back(TH_TRY(bind_by_outputs(value, "DISTINCT ON")));
+    std::vector<SortTerm> sorts = block_.sorts;
+    std::erase_if(sorts, [&](SortTerm sort) { return contains(keys, sort.term); });
+    block_.qualify.push_back(TH_TRY(terms_.within(TH_TRY(row_number_term(context_, owner_, keys, sorts)), 1, 1)));
+    block_.has_windows = true;
+    return {};
+  }
+
+  Result<TermId> bind_by_outputs(const Syntax& value, std::string_view clause) {
+    std::optional<std::size_t> item = TH_TRY(ordinal(value, clause));
+    if (!item && value.kind == Form::column) item = TH_TRY(find_alias(value, items_.size()));
+    if (!item && value.kind == Form::column && scope_.find(value).value_or(Scope::Found()).column == nullptr &&
+        value.owner.empty())
+      item = find_output(value.name);
+    return item ? block_.outputs[*item].term : storable(terms_, TH_TRY(bind_sort(value)));
   }
 
   // An expression that repeats a key means that key, even if the key's alias hides its column. The aliases are tried
@@ -229,15 +312,23 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     const Scope::Found found = TH_TRY(scope_.find(name));
     // The names of files may differ in their underscores too, but here that is no reason to hide an alias.
     if (found.column != nullptr && !(alias && found.is_loose)) {
-      const TermId column = TH_TRY(scope_.term_of(*found.column));
+      const TermId column = TH_TRY(scope_.term_of(found));
       if (!alias || means_column(column, place.column_wins)) return column;
     }
-    return alias ? bind_item(*alias, place) : scope_.find_outside(name);
+    if (alias) return bind_item(*alias, place);
+    Result<TermId> outer = scope_.find_outside(name);
+    const bool is_user =
+        !outer && name.name == "user" && name.owner.empty() && context_.surroundings.session() != nullptr;
+    return is_user ? bind({Form::function, "current_user"}, place) : outer;
   }
 
   Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) override {
     if (!place.clause.empty()) return bad_sql("the aggregate {} cannot stand in {}", call.name, place.clause);
-    const std::vector<TermId> args = TH_TRY(bind_all(call.args, {"another aggregate", place.aliases}));
+    const Place within{"another aggregate", place.aliases};
+    std::vector<TermId> args = TH_TRY(bind_all(call.args, within));
+    if (call.name == "string_agg" && !args.empty())
+      args[0] = TH_TRY(bind_as_texts(std::span(call.args).first(1), within))[0];
+    for (const SortClause& sort : call.sorts) args.push_back(TH_TRY(bind(sort.value, within)));
     return bind_aggregate(terms_, call, args, *this, sum_of_none);
   }
 
@@ -254,9 +345,20 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     const std::vector<TermId> subjects = TH_TRY(bind_all(value.args, place));
     if (const auto found = subqueries_.find({&value, subjects}); found != subqueries_.end()) return found->second;
     const Owner first = context_.next_owner();
-    Block block = TH_TRY(bind_select(context_, *value.select, &scope_));
-    const TermId term = TH_TRY(subquery_term(context_, value.kind, subjects, std::move(block), first));
-    return subqueries_[{&value, subjects}] = term;
+    Outside outside(context_, scope_, /*sees_tables=*/true);
+    const auto bind_block = [&] { return SelectBinder(context_, *value.select, &outside, /*is_nested=*/true).run(); };
+    std::optional<TermId> term = TH_TRY(subquery_term(context_, value, subjects, TH_TRY(bind_block()), first));
+    if (!term) {
+      TH_TRY(outside.open_domain());
+      Block block = TH_TRY(bind_block());
+      term = TH_TRY(dependent_term(context_, value, subjects, std::move(block), outside.domain().value_or(Domain())));
+    }
+    return subqueries_[{&value, subjects}] = *term;
+  }
+
+  std::optional<TermId> binding() const override {
+    return outside_ != nullptr ? outside_->domain().transform([](const Domain& own) { return own.number; })
+                               : std::nullopt;
   }
 
   Result<TermId> grouped(TermId id) override {
@@ -293,7 +395,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   std::span<const TermId> keys() const override { return block_.keys; }
   bool is_part_of_key(TermId id) const override { return parts_of_keys_.contains(id); }
-  bool may_be_none() const override { return block_.keys.empty(); }
+  bool may_be_none() const override { return block_.keys.empty() || block_.certain; }
 
   Result<TermId> add(Aggregate aggregate, Term result) override {
     if (aggregate.fold > Fold::sum && aggregate.adds_up()) aggregate.distinct = false;
@@ -307,6 +409,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   }
 
   const Select& select_;
+  const Outside* const outside_;
   Scope scope_;
   const bool is_nested_;  // In an expression.
   Block block_;
@@ -315,13 +418,16 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   Owner first_ = 0;          // Those below it are round this SELECT.
   Owner owner_ = 0;          // Of its groups and windows.
   std::set<TermId> parts_of_keys_;
+  std::optional<GroupingSets> sets_;
+  std::vector<const Syntax*> series_;  // The calls among its columns.
+  std::optional<TermId> ordinal_;      // Of their rows.
   std::map<std::pair<const Syntax*, std::vector<TermId>>, TermId> subqueries_;
 };
 
 }  // namespace
 
-Result<Block> bind_select(Context& context, const Select& select, Scope* outer) {
-  return SelectBinder(context, select, outer).run();
+Result<Block> bind_select(Context& context, const Select& select, Outside* outside) {
+  return SelectBinder(context, select, outside, /*is_nested=*/false).run();
 }
 
 }  // namespace th::query

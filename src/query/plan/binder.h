@@ -4,7 +4,7 @@
 
 namespace th::query {
 
-// Turns the names of a SELECT into terms. `outer` has the columns round a subquery in an expression.
-Result<Block> bind_select(Context& context, const Select& select, Scope* outer = nullptr);
+// Turns the names of a SELECT into terms. `outside` has the columns round it, or is null.
+Result<Block> bind_select(Context& context, const Select& select, Outside* outside = nullptr);
 
 }  // namespace th::query

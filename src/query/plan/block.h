@@ -7,11 +7,17 @@ namespace th::query {
 
 struct Block;
 
-// One of the things that a SELECT joins: a table, rows in memory, or the rows of other selects.
+// One of the things that a SELECT joins: a table, rows in memory, the rows of other selects, a series or a Domain.
 struct Source {
   Owner owner = 0;
   Table table;
   std::vector<Block> branches;
+  SetOperation operation = SetOperation::union_all;
+  // Of a FULL JOIN of its two branches, whose outputs are its columns side by side.
+  std::optional<std::vector<TermId>> full_on;
+  std::optional<Domain> domain;  // That its branches depend on. Its last column has the number of a row's binding.
+  std::optional<TermId> times;   // Its one column counts up to this.
+  bool is_domain = false;
   // Its inputs by position. Those of a table become terms only once they are used.
   std::vector<Term> columns;
   bool is_left = false;  // It is on the right of a LEFT JOIN, whose condition is `on`.
@@ -29,6 +35,10 @@ struct Source {
   bool is_stored() const { return table.schema != nullptr; }
   // One row without columns, as for a SELECT without FROM.
   bool is_unit() const { return columns.empty(); }
+  // The terms of other sources that its rows depend on.
+  std::vector<TermId> outer_terms() const {
+    return domain ? domain->outer : times ? std::vector{*times} : std::vector<TermId>();
+  }
 };
 
 // One SELECT whose names have become terms, with the nested ones that could be flattened into it. Its parts apply in
@@ -42,6 +52,16 @@ struct Block {
     std::string name;
     TermId term = 0;
     Oid declared = 0;  // PostgreSQL's type, where the syntax tells more than the term.
+    // Only of a join in brackets. See Scope::Name.
+    std::string table;
+    bool is_merged = false;
+    bool is_joint = false;  // Of the output before it.
+  };
+  // Groups that exist even without rows: one for each row of the source that passes `where`.
+  struct Certain {
+    Source source;
+    std::vector<TermId> where;
+    std::vector<TermId> keys;
   };
 
   std::vector<Source> sources;  // The first is not on the right of a LEFT JOIN.
@@ -49,8 +69,10 @@ struct Block {
   bool is_grouped = false;  // Then what follows rests on a column only through a key or an aggregate.
   std::vector<TermId> keys;
   std::vector<Aggregated> aggregates;
+  std::optional<Certain> certain;
   std::vector<TermId> having;
   bool has_windows = false;
+  std::vector<TermId> qualify;  // Conditions on the windows.
   std::vector<Output> outputs;
   bool distinct = false;
   std::vector<SortTerm> sorts;
@@ -62,7 +84,7 @@ struct Block {
   std::uint64_t end() const { return offset + std::min(limit, UINT64_MAX - offset); }
   // Whether a condition on its outputs could as well be one of its own.
   bool takes_conditions() const { return !has_windows && !is_limited(); }
-  void add_condition(TermId condition) { (is_grouped ? having : where).push_back(condition); }
+  void add_condition(TermId condition) { (has_windows ? qualify : is_grouped ? having : where).push_back(condition); }
 
   std::vector<TermId> output_terms() const {
     std::vector<TermId> terms;
@@ -72,6 +94,13 @@ struct Block {
   std::vector<TermId> sort_terms() const {
     std::vector<TermId> terms;
     for (const SortTerm& sort : sorts) terms.push_back(sort.term);
+    return terms;
+  }
+  // All that rests on its groups, or else on its rows.
+  std::vector<TermId> last_terms() const {
+    std::vector<TermId> terms = output_terms();
+    for (const SortTerm& sort : sorts) terms.push_back(sort.term);
+    terms.insert(terms.end(), qualify.begin(), qualify.end());
     return terms;
   }
 };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/strings/str_split.h>
+
 #include "query/plan/terms.h"
 
 // SQL's functions that are no aggregates, as makers of terms.
@@ -22,6 +24,18 @@ struct Builtin {
 std::span<const Builtin> number_functions();
 std::span<const Builtin> text_functions();
 std::span<const Builtin> time_functions();
+std::span<const Builtin> array_functions();
+
+template <class Named>
+std::map<std::string, const Named*> by_name(std::initializer_list<std::span<const Named>> lists) {
+  std::map<std::string, const Named*> named;
+  for (const std::span<const Named> list : lists) {
+    for (const Named& function : list) {
+      for (const auto name : absl::StrSplit(std::string(function.names), ' ')) named.emplace(name, &function);
+    }
+  }
+  return named;
+}
 
 // One that is only an Op::call.
 template <Function Called>

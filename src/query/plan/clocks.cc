@@ -16,6 +16,8 @@ Clock of_type(std::string_view name) {
 }  // namespace
 
 Result<Clock> Clocks::of(const Syntax& value, Bind bind) const {
+  if (context_.terms.has_zone())
+    return context_.terms.type(TH_TRY(bind(value))).kind == Kind::time ? Clock::instant : Clock::local;
   if (value.kind == Form::cast) return of_type(value.name);
   if (value.kind == Form::column) return of_term(TH_TRY(bind(value)));
   if (value.kind == Form::function) return of_function(value, bind);
@@ -28,7 +30,9 @@ Result<Clock> Clocks::of(const Syntax& value, Bind bind) const {
 
 Result<Clock> Clocks::of_function(const Syntax& call, Bind bind) const {
   const auto is = [&](Names names) { return contains(names, call.name); };
-  if (is({"now", "current_timestamp", "to_timestamp", "from_local_time"})) return Clock::instant;
+  if (is({"now", "current_timestamp", "transaction_timestamp", "statement_timestamp", "to_timestamp",
+          "from_local_time"}))
+    return Clock::instant;
   if (is({"localtimestamp", "to_local_time"})) return Clock::local;
   if (is({"date_trunc"}) && call.args.size() == 3) return Clock::instant;
   if (is({"date_trunc", "time_bucket", "date_bin"})) return of(call.args[1], bind);

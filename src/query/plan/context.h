@@ -3,9 +3,10 @@
 #include <bitset>
 #include <set>
 
+#include "query/catalog/objects.h"
 #include "query/plan/clocks.h"
 #include "query/plan/terms.h"
-#include "query/postgres/session.h"
+#include "query/run/memory_table.h"
 #include "query/run/tree.h"
 #include "query/sql/syntax.h"
 #include "rows/column/schema.h"
@@ -44,6 +45,17 @@ struct HostJoin {
   Owner outer = 0;  // For a lookup: the table to whose partition key it is tied.
 };
 
+// The distinct values of the outer columns that a subquery names. Such a dependent subquery has them as its first
+// source, and its groups, windows and limit count for each of these bindings apart.
+struct Domain {
+  Owner owner = 0;
+  TermId number = 0;            // Of a binding.
+  std::vector<TermId> outer;    // Each stands outside for
+  std::vector<TermId> columns;  // one of these.
+};
+
+struct Source;
+
 // A subquery that is joined to whichever rows need its value.
 struct Lookup {
   JoinKind kind = JoinKind::first;
@@ -51,6 +63,7 @@ struct Lookup {
   std::vector<TermId> on;
   TermId result = 0;                         // Of a joined row.
   std::shared_ptr<const HostJoin> on_hosts;  // Another way, whose last column is the result. Or null.
+  std::shared_ptr<const Source> dependent;   // In the place of `rows`, if these can only be planned for a Domain.
 };
 
 struct WindowTerm {
@@ -64,12 +77,6 @@ struct WindowTerm {
   bool operator==(const WindowTerm&) const = default;
 };
 
-// Rows that the coordinator has, and that a statement can name like a table.
-struct MemoryTable {
-  std::vector<std::string> names;
-  Relation rows;
-};
-
 // Either of the two. What it points to outlives the planning.
 struct Table {
   std::string name;
@@ -79,9 +86,10 @@ struct Table {
 
 // Dearer ways to plan, each of which is taken once a stage has met a limit without it.
 struct Remedies {
-  bool splits = false;       // Numbers that may pass 64 bits leave the hosts in two halves.
-  bool prunes = false;       // Hosts send only the extremes of strings, and rank no group whose sum is null.
-  std::uint32_t passes = 1;  // In which distinct values are counted.
+  bool splits = false;           // Numbers that may pass 64 bits leave the hosts in two halves.
+  bool prunes = false;           // Hosts send only the extremes of strings, and rank no group whose sum is null.
+  bool narrows_lookups = false;  // A subquery that stands for a value is run only for its outer rows.
+  std::uint32_t passes = 1;      // In which distinct values are counted.
 };
 
 // What a plan depends on beside the statement.
@@ -91,6 +99,7 @@ class Surroundings {
   virtual Result<Table> find_table(const TableName& name) const = 0;
   // Or null.
   virtual const Session* session() const = 0;
+  virtual const Objects& objects() const = 0;
   // What one stage may send.
   virtual std::uint64_t call_bytes() const = 0;
   // Whether the groups that a join needs of this table have proved too many.
@@ -112,8 +121,8 @@ class Context {
     int bits = 128;  // That its values fit, if they are integers.
   };
 
-  Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level)
-      : text(text), surroundings(surroundings), now_us(now_us), level(level), terms(level) {}
+  Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level, absl::TimeZone zone)
+      : text(text), surroundings(surroundings), now_us(now_us), level(level), terms(level, zone) {}
 
   Result<Owner> new_owner();
   Owner next_owner() const { return owners_; }
@@ -126,6 +135,15 @@ class Context {
   void hand_over(TermId input, Owner owner);
   // The same for all inputs of an owner.
   void merge_owners(Owner from, Owner into);
+  // Undoes both of these after `plan()`, for a block that may be planned again.
+  template <class Plan>
+  Result<Flow> keeping_owners(Plan plan) {
+    const std::vector<Input> before = inputs_;
+    Result<Flow> flow = plan();
+    std::ranges::copy(before, inputs_.begin());
+    owners_by_term_.clear();
+    return flow;
+  }
 
   // Empty, unless the term is an input or an aggregate.
   Input input_of(TermId id) const;
@@ -166,6 +184,9 @@ class Context {
   Clocks clocks{*this};
   std::map<TermId, Lookup> lookups;
   std::map<TermId, WindowTerm> windows;
+  std::map<Owner, Flow> domains;             // Once the rows that give them are planned.
+  std::set<std::uint32_t> short_parameters;  // Placeholders beside an integer of 32 bits.
+  bool is_in_lookup = false;                 // See StagePlan::is_looked_up.
   int depth = 0;
 
  private:

@@ -1,7 +1,10 @@
 #include "query/plan/expressions.h"
 
 #include "base/contains.h"
+#include "query/plan/array_terms.h"
+#include "query/plan/catalog_functions.h"
 #include "query/plan/functions.h"
+#include "query/plan/series.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -18,48 +21,26 @@ Result<TermId> ExpressionBinder::bind(const Syntax& value, Place place) {
   TH_TRY(context_.visit(kVisitsOfANode));
   if (context_.depth >= kMostDepth)
     return bad_sql("with its aliases written out, an expression may be {} deep", kMostDepth);
-  ++context_.depth;
-  Result<TermId> term = value.kind == Form::column     ? bind_name(value, place)
-                        : value.select                 ? bind_subquery(value, place)
-                        : value.kind == Form::in       ? bind_in(value, place)
-                        : value.kind == Form::function ? bind_function(value, place)
-                                                       : bind_other(value, place);
-  --context_.depth;
+  const int depth = context_.depth++;
+  Result<TermId> term = bind_by_kind(value, place);
+  context_.depth = depth;
   return term;
+}
+
+Result<TermId> ExpressionBinder::bind_by_kind(const Syntax& value, Place place) {
+  if (const std::optional<TermId> key = TH_TRY(bind_by_sets(value, place))) return *key;
+  return value.kind == Form::column       ? bind_name(value, place)
+         : value.select                   ? bind_subquery(value, place)
+         : value.kind == Form::in         ? bind_in(value, place)
+         : value.kind == Form::quantified ? bind_quantified(value, place)
+         : value.kind == Form::function   ? bind_function(value, place)
+                                          : bind_other(value, place);
 }
 
 Result<std::vector<TermId>> ExpressionBinder::bind_all(std::span<const Syntax> values, Place place) {
   std::vector<TermId> terms;
   for (const Syntax& value : values) terms.push_back(TH_TRY(bind(value, place)));
   return terms;
-}
-
-Result<TermId> ExpressionBinder::bind_in(const Syntax& value, Place place) {
-  if (value.name == "any" && !context_.text.is_array(value.args[1].number))
-    return unsupported("ANY or ALL of a constant that is no array");
-  TermId subject = TH_TRY(bind(value.args[0], place));
-  std::vector<Constant> items;
-  std::vector<TermId> others;
-  for (const Syntax& item : std::span(value.args).subspan(1)) {
-    for (const Literal& literal : context_.text.literals_of(item.kind == Form::literal ? item.number : 0)) {
-      TH_TRY(context_.visit(1 + literal.text.size() / 64));
-      items.push_back(TH_TRY(constant_of(literal)));
-    }
-    if (item.kind == Form::literal) continue;
-    const TermId term = TH_TRY(bind(item, place));
-    std::optional<Constant> constant = terms_.constant_at(term);
-    constant ? items.push_back(*std::move(constant)) : others.push_back(term);
-  }
-  if (items.empty() && others.empty()) return bind_word("false");
-  Type type = terms_.type(subject);
-  for (const TermId other : others) type = type_for_quoted(type, terms_.type(other));
-  for (const Constant& item : items) type = type_for_quoted(type, item.type);
-  for (Constant& item : items) item = TH_TRY(terms_.read(std::move(item), type));
-  subject = TH_TRY(terms_.reread(subject, type));
-  TermId any = TH_TRY(terms_.listed(subject, std::move(items)));
-  for (const TermId other : others)
-    any = TH_TRY(terms_.join(Op::any, any, TH_TRY(terms_.compare("=", subject, other))));
-  return any;
 }
 
 // That of a literal, or of an exact number after a minus. It takes no term.
@@ -139,8 +120,10 @@ Result<TermId> ExpressionBinder::bind_function(const Syntax& call, Place place) 
     if (otherwise.type == Type() && otherwise.value == 0) return bind_aggregate_call(call.args[0], place, OfNone::zero);
   }
   if (call.distinct || call.filtered) return unsupported("the aggregate " + call.name);
-  const bool takes_texts = call.name == "concat" || call.name == "concat_ws";
+  if (is_series(call.name)) return bind_series_call(call);
+  const bool takes_texts = contains(Names{"concat", "concat_ws", "format", "quote_literal"}, call.name);
   const std::vector<TermId> args = TH_TRY(takes_texts ? bind_as_texts(call.args, place) : bind_all(call.args, place));
+  if (const std::optional<TermId> term = TH_TRY(call_catalog_function(context_, call.name, args))) return *term;
   if (call.name != "timezone" || args.size() != 2) return call_function(terms_, call.name, args, context_.now_us);
   const bool is_instant = TH_TRY(clock_of(call.args[1], place, "AT TIME ZONE")) == Clock::instant;
   return call_function(terms_, is_instant ? "to_local_time" : "from_local_time", args, context_.now_us);
@@ -154,22 +137,27 @@ Result<Clock> ExpressionBinder::clock_of(const Syntax& time, Place place, std::s
 
 Result<std::vector<TermId>> ExpressionBinder::bind_as_texts(std::span<const Syntax> values, Place place) {
   std::vector<TermId> texts;
-  for (const Syntax& value : values) {
-    const TermId id = TH_TRY(bind(value, place));
-    const bool is_instant =
-        terms_.type(id).kind == Kind::time && TH_TRY(clock_of(value, place, "its text")) == Clock::instant;
-    texts.push_back(TH_TRY(to_text(terms_, id, is_instant)));
-  }
+  for (const Syntax& value : values) texts.push_back(TH_TRY(as_text(value, TH_TRY(bind(value, place)), place)));
   return texts;
 }
 
+Result<TermId> ExpressionBinder::as_text(const Syntax& value, TermId id, Place place) {
+  const bool is_time = terms_.type(id).kind == Kind::time;
+  return to_text(terms_, id, is_time && TH_TRY(clock_of(value, place, "its text")) == Clock::instant);
+}
+
 Result<TermId> ExpressionBinder::bind_cast(const Syntax& value, Place place) {
-  if (value.name == "text" || value.name == "varchar") {
-    std::vector<TermId> args = TH_TRY(bind_as_texts(std::span(value.args).first(1), place));
-    if (value.args.size() == 1) return args[0];
-    return terms_.call(Function::left, {args[0], TH_TRY(bind(value.args[1], place))}, "a cast to varchar");
+  if (value.is_array) return bind_array_cast(value, place);
+  if (contains(Names{"text", "varchar", "name", "char", "bpchar"}, value.name)) {
+    const TermId text = TH_TRY(bind_as_texts(std::span(value.args).first(1), place))[0];
+    const bool is_one = value.name == "char" || !value.owner.empty();
+    if (value.args.size() == 1 && !is_one) return text;
+    return terms_.call(Function::left, {text, TH_TRY(is_one ? terms_.integer(1) : bind(value.args[1], place))},
+                       "a cast to varchar");
   }
-  const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  if (value.name.starts_with("reg")) return object_name(context_, value.name, args[0]);
+  args[0] = TH_TRY(object_number(context_, args[0]));
   if (!value.owner.empty()) return interval_of(args[0], value.owner);
   const TermId id = TH_TRY(cast(terms_, value.name, args));
   context_.clocks.note_cast(id, value.name);
@@ -184,15 +172,28 @@ Result<Constant> ExpressionBinder::literal_at(const Syntax& value) {
 }
 
 Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
+  if (value.kind == Form::literal && context_.text.is_array(value.number)) return bind_list(value);
   if (value.kind == Form::literal) return terms_.constant(TH_TRY(literal_at(value)));
   if (value.kind == Form::star) return unsupported("* in that place");
   if (value.kind == Form::word) return bind_word(value.name);
   if (value.kind == Form::all || value.kind == Form::any)
     return bind_chain(value.kind == Form::all ? Op::all : Op::any, value.args, place);
   if (value.kind == Form::cast) return bind_cast(value, place);
-  const bool takes_texts = value.kind == Form::sign && value.name == "||";
-  const std::vector<TermId> args = TH_TRY(takes_texts ? bind_as_texts(value.args, place) : bind_all(value.args, place));
+  const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  if (value.kind == Form::sign && value.name == "||") {
+    if (std::ranges::any_of(args, [this](TermId id) { return is_array(terms_.type(id)); }))
+      return call_function(terms_, "array_cat", args, context_.now_us);
+    std::vector<TermId> texts;
+    for (std::size_t at = 0; at < args.size(); ++at) texts.push_back(TH_TRY(as_text(value.args[at], args[at], place)));
+    return bind_sign(value.name, texts);
+  }
   switch (value.kind) {
+    case Form::array:
+      return make_array(terms_, args);
+    case Form::subscript:
+      return subscript(terms_, args[0], args[1]);
+    case Form::field:
+      return bind_field(value.name, args[0]);
     case Form::sign:
       return bind_sign(value.name, args);
     case Form::negation:
@@ -203,7 +204,7 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
       return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", read[0], read[2])));
     }
     case Form::like:
-      return like(terms_, args, /*ignores_case=*/value.name.ends_with('*'));
+      return bind_like(args, /*ignores_case=*/value.name.ends_with('*'));
     case Form::is_null:
       return terms_.is_null(args[0]);
     case Form::is_true:
@@ -223,14 +224,32 @@ Result<TermId> ExpressionBinder::bind_word(const std::string& word) {
   return terms_.constant({{Kind::text}, 0, word});
 }
 
-Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::span<const TermId> args) {
+// For a client of PostgreSQL, a backslash escapes.
+Result<TermId> ExpressionBinder::bind_like(std::vector<TermId> args, bool ignores_case) {
+  if (args.size() == 2 && context_.surroundings.session() != nullptr)
+    args.push_back(TH_TRY(text_constant(terms_, "\\")));
+  return like(terms_, args, ignores_case);
+}
+
+Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::vector<TermId> args) {
+  if (args.size() == 2 && contains(Names{"~~", "~~*", "!~~", "!~~*"}, sign)) {
+    const TermId is_like = TH_TRY(bind_like(args, /*ignores_case=*/sign.ends_with('*')));
+    return sign.starts_with('!') ? terms_.negate(is_like) : is_like;
+  }
+  if (std::ranges::any_of(args, [this](TermId id) { return terms_.type(id).is_number(); })) {
+    for (TermId& arg : args) arg = TH_TRY(object_number(context_, arg));
+  }
+  if (std::ranges::any_of(args, [this](TermId id) { return context_.input_of(id).bits <= 32; })) {
+    for (const TermId arg : args)
+      context_.short_parameters.insert(terms_.constant_at(arg).value_or(Constant()).parameter);
+  }
   if (args.size() == 1 && sign == "+") return terms_.number(args[0], sign);
   if (args.size() == 1 && sign == "-") return terms_.opposite(args[0]);
   if (args.size() == 2 && contains(Names{"+", "-", "*", "/", "%"}, sign))
     return terms_.arithmetic(sign[0], args[0], args[1]);
   if (args.size() == 2 && contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign))
     return terms_.compare(sign, args[0], args[1]);
-  if (args.size() == 2 && contains(Names{"||", "^", "~", "~*", "!~", "!~*"}, sign))
+  if (args.size() == 2 && contains(Names{"||", "^", "~", "~*", "!~", "!~*", "&", "|", "<<", ">>"}, sign))
     return call_function(terms_, sign, args, context_.now_us);
   return unsupported("the operator " + sign);
 }

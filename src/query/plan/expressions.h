@@ -24,6 +24,8 @@ class ExpressionBinder {
 
   Result<TermId> bind(const Syntax& value, Place place);
   Result<std::vector<TermId>> bind_all(std::span<const Syntax> values, Place place);
+  // Its number, in a SELECT that depends on a Domain.
+  virtual std::optional<TermId> binding() const = 0;
 
  protected:
   static constexpr int kMostDepth = 200;
@@ -32,10 +34,15 @@ class ExpressionBinder {
   virtual Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) = 0;
   virtual Result<TermId> bind_window_call(const Syntax& call, Place place) = 0;
   virtual Result<TermId> bind_subquery(const Syntax& value, Place place) = 0;
+  virtual Result<TermId> bind_series_call(const Syntax& call) = 0;
+  // Nothing unless it is a key of grouping sets, or GROUPING.
+  virtual Result<std::optional<TermId>> bind_by_sets(const Syntax& value, Place place) = 0;
   // An error unless each group has one value for the term.
   virtual Result<TermId> grouped(TermId id) = 0;
   virtual std::span<const TermId> keys() const = 0;
   virtual bool is_part_of_key(TermId id) const = 0;
+
+  Result<std::vector<TermId>> bind_as_texts(std::span<const Syntax> values, Place place);
 
   Context& context_;
   Terms& terms_;
@@ -43,7 +50,18 @@ class ExpressionBinder {
  private:
   enum class Subjects : std::uint8_t { any, of_groups };
 
+  // The elements of an array, or else its term.
+  using Items = std::variant<std::vector<Constant>, TermId>;
+
+  Result<TermId> bind_by_kind(const Syntax& value, Place place);
   Result<TermId> bind_in(const Syntax& value, Place place);
+  Result<TermId> is_among(TermId subject, std::vector<Constant> items, std::span<const TermId> others);
+  Result<Items> bind_items(const Syntax& array, Type subject, Place place);
+  Result<TermId> bind_quantified(const Syntax& value, Place place);
+  Result<TermId> bind_list(const Syntax& value);
+  Result<TermId> bind_array_cast(const Syntax& value, Place place);
+  Result<TermId> bind_field(const std::string& name, TermId record);
+  Result<TermId> bind_like(std::vector<TermId> args, bool ignores_case);
   std::optional<Constant> spelled_constant(const Syntax& value);
   Result<TermId> bind_links(Op op, std::span<const Syntax> chain, Place place);
   Result<TermId> bind_chain(Op op, std::span<const Syntax> chain, Place place);
@@ -52,11 +70,11 @@ class ExpressionBinder {
   Result<TermId> bind_function(const Syntax& call, Place place);
   Result<Constant> literal_at(const Syntax& value);
   Result<TermId> bind_other(const Syntax& value, Place place);
-  Result<std::vector<TermId>> bind_as_texts(std::span<const Syntax> values, Place place);
+  Result<TermId> as_text(const Syntax& value, TermId id, Place place);
   Result<Clock> clock_of(const Syntax& time, Place place, std::string_view what);
   Result<TermId> bind_cast(const Syntax& value, Place place);
   Result<TermId> bind_word(const std::string& word);
-  Result<TermId> bind_sign(const std::string& sign, std::span<const TermId> args);
+  Result<TermId> bind_sign(const std::string& sign, std::vector<TermId> args);
   Result<TermId> interval_of(TermId count, const std::string& unit);
   Result<TermId> join(Op op, std::span<const TermId> args);
   Result<TermId> is_true(TermId condition);

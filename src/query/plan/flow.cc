@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "base/ensure.h"
+#include "query/plan/dependent.h"
 #include "query/plan/filters.h"
 #include "query/sql/refusal.h"
 
@@ -50,18 +51,27 @@ std::uint32_t place_in(std::vector<TermId>& columns, TermId id) {
   return static_cast<std::uint32_t>(std::ranges::find(columns, id) - columns.begin());
 }
 
+Result<Flow> join_lookup(Context& context, Flow flow, const Lookup& lookup) {
+  if (!lookup.dependent) return join(context, lookup.kind, std::move(flow), lookup.rows, lookup.on);
+  std::vector<TermId> columns;
+  for (const Term& column : lookup.dependent->columns) columns.push_back(TH_TRY(context.terms.add(column)));
+  return join_dependent(context, lookup.kind, std::move(flow), *lookup.dependent, {}, std::move(columns), lookup.on);
+}
+
 Result<> attach_lookup(Context& context, Flow& flow, TermId id) {
   const Lookup& lookup = context.lookups.at(id);
   TH_TRY(attach(context, flow, std::vector(context.terms[id].args)));
   std::vector<TermId> kept = named_columns(flow);
   kept.push_back(lookup.result);
-  flow = TH_TRY(project(context, TH_TRY(join(context, lookup.kind, std::move(flow), lookup.rows, lookup.on)), kept));
+  flow = TH_TRY(project(context, TH_TRY(join_lookup(context, std::move(flow), lookup)), kept));
   flow.columns.back() = id;
   return {};
 }
 
-Result<> attach_windows(Context& context, Flow& flow, std::span<const TermId> windows) {
+Result<> attach_windows(Context& context, Flow& flow, std::vector<TermId> windows) {
   for (const TermId window : windows) TH_TRY(attach(context, flow, std::vector(context.terms[window].args)));
+  // One may rest on another.
+  std::erase_if(windows, [&](TermId id) { return contains(flow.columns, id); });
   std::vector<TermId> columns = named_columns(flow);
   const std::size_t named = columns.size();
   Windows planned = plan_windows(context, windows, columns);
@@ -185,6 +195,13 @@ Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::s
   right = TH_TRY(project(context, std::move(right), planned.right));
   return Flow{make_tree(std::move(planned.plan), {std::move(left.tree), std::move(right.tree)}),
               std::move(planned.columns)};
+}
+
+Result<Flow> add_series(Context& context, Flow flow, TermId times, TermId ordinal) {
+  const std::uint32_t column = TH_TRY(append(context, flow, {&times, 1}));
+  push(flow, RepeatPlan{.column = column, .numbers = true});
+  flow.columns.push_back(ordinal);
+  return flow;
 }
 
 Result<Constant> constant_at(const Values& column, Row row) {

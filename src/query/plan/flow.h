@@ -18,6 +18,9 @@ Result<> filter(Context& context, Flow& flow, std::span<const TermId> conditions
 // No AND joins the conditions of `on`.
 Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::span<const TermId> on);
 
+// Gives each row `times` times, with a column that counts them.
+Result<Flow> add_series(Context& context, Flow flow, TermId times, TermId ordinal);
+
 struct PlannedJoin {
   JoinPlan plan;
   // What its inputs must have: the columns of each flow, and then the keys.

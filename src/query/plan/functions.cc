@@ -1,7 +1,5 @@
 #include "query/plan/functions.h"
 
-#include <absl/strings/str_split.h>
-
 #include <ranges>
 
 #include "base/contains.h"
@@ -42,6 +40,7 @@ constexpr std::array kChoices{Builtin{"coalesce least greatest", 1, SIZE_MAX, ch
 // Any other value stays as it is, and a quoted constant is read where it is converted.
 Result<TermId> parsed(Terms& terms, TermId id, Type type, std::string_view what) {
   if (terms.type(id).kind != Kind::text || terms[id].op == Op::constant) return id;
+  if (type.kind == Kind::time && terms.has_zone()) return unsupported("a cast of strings to timestamptz outside UTC");
   return terms.call(Function::from_text, {id}, what, {.type = type});
 }
 
@@ -75,16 +74,8 @@ Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what
 }
 
 Result<TermId> call_function(Terms& terms, const std::string& name, Args args, std::int64_t now_us) {
-  static const auto* const kByName = [] {
-    auto* const by_name = new std::map<std::string, const Builtin*>;
-    for (const auto builtins :
-         {std::span<const Builtin>(kChoices), number_functions(), text_functions(), time_functions()}) {
-      for (const Builtin& builtin : builtins) {
-        for (const auto each : absl::StrSplit(std::string(builtin.names), ' ')) by_name->emplace(each, &builtin);
-      }
-    }
-    return by_name;
-  }();
+  static const auto* const kByName =
+      new auto(by_name<Builtin>({kChoices, number_functions(), text_functions(), time_functions(), array_functions()}));
   const auto found = kByName->find(name);
   if (found == kByName->end()) return unsupported("the function " + name);
   const Builtin& builtin = *found->second;
@@ -101,26 +92,34 @@ Result<TermId> cast(Terms& terms, const std::string& type, Args args) {
     return cast_to_exact(terms, args[0],
                          args.size() == 2 ? 0 : TH_TRY(whole_number(terms, args[2], kMostDigits, "a scale")));
   }
+  if (is({"timestamp", "timestamptz"}) && args.size() == 2 && whole_number(terms, args[1], 6, what) == 6)
+    args = args.first(1);
   if (args.size() != 1) return unsupported(what + " with a size");
   if (is({"int2", "int4", "int8", "oid", "hugeint"})) {
     const bool is_float = terms.type(args[0]).kind == Kind::real;
     return is_float ? terms.call(Function::round_even, {args[0]}, what) : cast_to_exact(terms, args[0], 0);
   }
+  if (is({"float4"})) return terms.call(Function::to_float4, {TH_TRY(cast(terms, "float8", args))}, what);
   if (is({"date"})) return date_of(terms, TH_TRY(parsed(terms, args[0], {Kind::date}, what)));
-  const Type wanted{is({"float8", "double"})           ? Kind::real
-                    : is({"timestamp", "timestamptz"}) ? Kind::time
-                    : is({"interval"})                 ? Kind::interval
-                    : is({"bool"})                     ? Kind::boolean
-                                                       : Kind::unknown};
+  const Type wanted{is({"float8", "double"}) ? Kind::real
+                    : is({"timestamptz"})    ? Kind::time
+                    : is({"timestamp"})      ? terms.local_type().kind
+                    : is({"interval"})       ? Kind::interval
+                    : is({"bool"})           ? Kind::boolean
+                                             : Kind::unknown};
   if (wanted.kind == Kind::unknown) return unsupported(what);
+  if (wanted.kind == Kind::boolean && terms.type(args[0]) == Type())
+    return terms.compare("<>", args[0], TH_TRY(terms.integer(0)));
   return terms.convert(TH_TRY(parsed(terms, args[0], wanted, what)), wanted, what);
 }
 
 Result<TermId> to_text(Terms& terms, TermId id, bool is_instant) {
   constexpr std::string_view kWhat = "a cast to text";
   const Kind kind = terms.type(id).kind;
-  if (kind == Kind::text || kind == Kind::unknown) return terms.convert(id, {Kind::text}, kWhat);
-  return terms.call(Function::to_text, {id}, kWhat, {.high = {is_instant ? 1 : 0}});
+  if (terms.type(id) == kText || kind == Kind::unknown) return terms.convert(id, kText, kWhat);
+  if (kind == Kind::text) return terms.call(Function::relabel, {id}, kWhat, {.type = kText});
+  return terms.call(Function::to_text, {id}, kWhat,
+                    {.high = {is_instant ? 1 : 0}, .list = is_instant ? terms.transitions() : Transitions()});
 }
 
 }  // namespace th::query

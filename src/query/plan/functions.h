@@ -13,6 +13,10 @@ Result<TermId> cast(Terms& terms, const std::string& type, std::span<const TermI
 // `args` are the text, the pattern, and perhaps its escape.
 Result<TermId> like(Terms& terms, std::span<const TermId> args, bool ignores_case);
 
+Result<TermId> text_constant(Terms& terms, std::string value);
+// Of strings, as by ||.
+Result<TermId> concatenated(Terms& terms, std::span<const TermId> parts);
+
 // As a cast does. An instant ends with its offset.
 Result<TermId> to_text(Terms& terms, TermId id, bool is_instant = false);
 

@@ -9,9 +9,10 @@ constexpr std::uint8_t kWidestPrecision = 38;
 
 // Nothing if only a type or a keyword would name it.
 std::optional<std::string> own_name_of(const Syntax& value) {
-  if (value.kind == Form::column || value.kind == Form::function) return value.name;
+  if (value.kind == Form::column || value.kind == Form::function || value.kind == Form::field) return value.name;
+  if (value.kind == Form::array) return "array";
   if (value.kind == Form::exists) return "exists";
-  if (value.kind == Form::cast) return own_name_of(value.args[0]);
+  if (value.kind == Form::cast || value.kind == Form::subscript) return own_name_of(value.args[0]);
   if (value.kind == Form::choice || value.kind == Form::choice_by) return own_name_of(value.args.back());
   if (value.kind != Form::scalar || value.select->items.empty()) return std::nullopt;
   const Select::Item& item = value.select->items[0];
@@ -39,6 +40,10 @@ Result<TermId> checked_for_32_bits(Terms& terms, TermId id) {
 }  // namespace
 
 Oid oid_of(Type type) {
+  if (type == kVector) return oid::kInt2Vector;
+  if (is_array(type)) return find_pg_type(oid_of(element_of(type)))->array;
+  if (type == kJson) return oid::kJson;
+  if (type.kind == Kind::local_time) return oid::kTimestamp;
   // In the order of Heading::Sort.
   constexpr std::array kOids{oid::kInt4, oid::kInt8,        oid::kNumeric, oid::kFloat8,  oid::kBool,
                              oid::kText, oid::kTimestampTz, oid::kDate,    oid::kInterval};
@@ -52,7 +57,8 @@ std::string postgres_name_of(const Syntax& value) {
 
 Oid declared_type_of(const Syntax& value, Clock clock) {
   if (clock == Clock::local) return oid::kTimestamp;
-  if (value.kind != Form::cast) return 0;
+  if (value.kind != Form::cast || value.is_array) return 0;
+  if (value.name == "float4") return oid::kFloat4;
   if (value.name == "int2" || value.name == "int4") return oid::kInt4;
   return value.name == "int8" ? oid::kInt8 : value.name == "numeric" ? oid::kNumeric : 0;
 }
@@ -61,14 +67,18 @@ Result<Heading> heading_of(Context& context, Block::Output& output) {
   using enum Heading::Sort;
   const Type type = context.terms.type(output.term);
   if (type.kind != Kind::exact) {
-    const bool is_local = type.kind == Kind::time && output.declared == oid::kTimestamp;
-    return Heading{.name = output.name, .sort = sort_of(type), .oid = is_local ? oid::kTimestamp : oid_of(type)};
+    const bool is_narrower = (type.kind == Kind::time && output.declared == oid::kTimestamp) ||
+                             (type.kind == Kind::real && output.declared == oid::kFloat4);
+    Heading heading{.name = output.name, .sort = sort_of(type), .oid = is_narrower ? output.declared : oid_of(type)};
+    if (const Type element = element_of(type); is_array(type))
+      heading.array_type = Heading{"", sort_of(element), kWidestPrecision, element.scale}.type_name() + "[]";
+    return heading;
   }
   const Column* const origin = context.input_of(output.term).origin;
   if (origin != nullptr && origin->type == ColumnType::decimal)
     return Heading{output.name, decimal, origin->precision, type.scale, oid::kNumeric};
   const int bits = context.bits_of(output.term);
-  const bool is_short = context.surroundings.session() != nullptr ? bits <= 32 : origin != nullptr && bits == 32;
+  const bool is_short = bits <= 32 && (origin != nullptr || context.surroundings.session() != nullptr);
   if (output.declared == oid::kInt4 && !is_short) output.term = TH_TRY(checked_for_32_bits(context.terms, output.term));
   if (output.declared == oid::kInt4 || (type.scale == 0 && is_short && output.declared == 0))
     return Heading{.name = output.name, .sort = int32, .oid = oid::kInt4};

@@ -1,5 +1,6 @@
 #include "query/plan/host_joins.h"
 
+#include "query/plan/derived.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/plan/planner.h"
@@ -15,10 +16,12 @@ constexpr std::uint64_t kBytesOfAKey = 128;
 
 // All that a block computes for each row.
 TermIds row_terms(const Block& block) {
-  TermIds terms = block.is_grouped ? block.keys : block.output_terms();
-  if (!block.is_grouped) std::ranges::copy(block.sort_terms(), std::back_inserter(terms));
+  TermIds terms = block.is_grouped ? block.keys : block.last_terms();
   for (const Block::Aggregated& each : block.aggregates) terms.push_back(each.aggregate.term);
-  for (const Source& source : block.sources) std::ranges::copy(source.on, std::back_inserter(terms));
+  for (const Source& source : block.sources) {
+    std::ranges::copy(source.on, std::back_inserter(terms));
+    std::ranges::copy(source.outer_terms(), std::back_inserter(terms));
+  }
   std::ranges::copy(block.where, std::back_inserter(terms));
   return terms;
 }
@@ -58,10 +61,6 @@ Result<bool> has_more_rows(Context& context, const Source& source, TermIds where
   const Scan scan{.source = &source, .where = std::move(where), .aggregates = {{{Fold::count, one}, result}}};
   const Relation* const count = context.surroundings.rows_of(TH_TRY(plan_scan(context, scan)).tree);
   return count != nullptr && (*count)[0].cells[0] > rows;
-}
-
-Result<bool> has_too_many_rows(Context& context, const Source& source, TermIds where) {
-  return has_more_rows(context, source, std::move(where), context.surroundings.call_bytes() / kBytesOfAKey);
 }
 
 class HostJoins {
@@ -160,7 +159,10 @@ class HostJoins {
 
   Result<> send_others_to(Owner target) {
     const TermIds lookups = lookups_in(context_, block_);
-    if (!has_joins(context_, block_)) return {};
+    const auto is_dependent = [this](TermId id) { return context_.lookups.at(id).dependent != nullptr; };
+    if (!has_joins(context_, block_) || block_.certain || std::ranges::any_of(lookups, is_dependent) ||
+        std::ranges::any_of(block_.sources, std::bind_front(is_lateral, std::cref(context_))))
+      return {};
     prepare(*find(target));
     while (Source* const other = next_to_send(target)) {
       Block rows{.where = split_conditions(*other, only(target))};
@@ -198,6 +200,10 @@ class HostJoins {
 };
 
 }  // namespace
+
+Result<bool> has_too_many_rows(Context& context, const Source& source, TermIds where) {
+  return has_more_rows(context, source, std::move(where), context.surroundings.call_bytes() / kBytesOfAKey);
+}
 
 bool has_joins(const Context& context, const Block& block) {
   return block.sources.size() > 1 || !lookups_in(context, block).empty();

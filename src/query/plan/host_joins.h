@@ -9,6 +9,9 @@ namespace th::query {
 // With other tables or with subqueries.
 bool has_joins(const Context& context, const Block& block);
 
+// Whether more rows of a stored source pass the conditions than could be sent as keys.
+Result<bool> has_too_many_rows(Context& context, const Source& source, std::vector<TermId> where);
+
 // Rows with equal partition keys lie in one partition, so a join or a subquery by those keys stays there. Any other
 // needs the small side sent to every host, which is done only for the tables that Surroundings::sends_rows_to() names.
 Result<> move_joins_to_hosts(Context& context, Block& block);

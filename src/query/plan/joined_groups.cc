@@ -139,8 +139,9 @@ Result<Grouping> plan_grouping(Context& context, Block& block) {
   };
   for (const auto& [aggregate, result] : block.aggregates) {
     const Folded folded = TH_TRY(plan_aggregate(context, joins, aggregate));
-    plan.aggregates.push_back(
-        {folded.fold, column_of(folded.value), folded.distinct, folded.weight.transform(column_of), aggregate.pick});
+    plan.aggregates.push_back({folded.fold, column_of(folded.value), folded.distinct,
+                               folded.weight.transform(column_of), aggregate.pick, aggregate.separator,
+                               context.terms.type(result)});
   }
   return Grouping{TH_TRY(project(context, TH_TRY(joins.join_all()), columns)), std::move(plan)};
 }

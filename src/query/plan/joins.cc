@@ -1,10 +1,12 @@
 #include "query/plan/joins.h"
 
 #include "base/contains.h"
+#include "query/plan/dependent.h"
+#include "query/plan/derived.h"
 #include "query/plan/filters.h"
+#include "query/plan/first_rows.h"
 #include "query/plan/flow.h"
 #include "query/plan/host_joins.h"
-#include "query/plan/planner.h"
 
 namespace th::query {
 namespace {
@@ -41,6 +43,7 @@ Result<Joins> Joins::make(Context& context, Block& block) {
   for (Source& source : block.sources) {
     Side& side = joins.sides_.emplace_back(Scan{.source = &source, .lists_rows = !block.is_grouped}, &source);
     joins.all_sides_.set(source.owner);
+    side.is_lateral = is_lateral(context, source);
     if (!source.is_stored()) continue;
     side.count = TH_TRY(context.add_column(Type()));
     side.scan.aggregates.push_back({{Fold::count, TH_TRY(context.terms.integer(1))}, side.count});
@@ -70,6 +73,7 @@ Result<> Joins::place_conditions() {
       (is_within(context_.owners_of(condition), only(side.source->owner)) ? side.scan.where : side.on)
           .push_back(condition);
     for (const TermId condition : side.on) need(condition);
+    for (const TermId id : side.source->outer_terms()) need(id);
   }
   for (TermId& condition : rest_) {
     condition = TH_TRY(by_key_of_join(condition));
@@ -148,6 +152,8 @@ Result<std::optional<TermId>> Joins::weight_without(const Side* side) {
 // The table whose first rows give the first rows of the block, if the joins drop none of them.
 Side* Joins::find_top() {
   if (block_.is_grouped || block_.has_windows || block_.distinct || block_.limit == UINT64_MAX) return nullptr;
+  if (std::ranges::any_of(sides_, [](const Side& side) { return side.is_lateral && !side.source->is_left; }))
+    return nullptr;
   Owners sorted;
   for (const SortTerm& sort : block_.sorts) sorted |= context_.owners_of(sort.term);
   const auto found = std::ranges::find_if(sides_, [&](const Side& side) {
@@ -160,7 +166,8 @@ Side* Joins::find_top() {
 Side* Joins::next_to_scan(const Side* last) {
   Side* next = nullptr;
   for (Side& side : sides_) {
-    if (side.flow || &side == last || (last != nullptr && !last->flow && side.source->is_left)) continue;
+    if (side.flow || side.is_lateral || &side == last || (last != nullptr && !last->flow && side.source->is_left))
+      continue;
     if (next == nullptr || turn_of(side) < turn_of(*next)) next = &side;
   }
   return next;
@@ -169,6 +176,7 @@ Side* Joins::next_to_scan(const Side* last) {
 // Gives the side the keys of those that have run, and says from how many of them.
 Result<std::size_t> Joins::narrow(Side& side, std::size_t most) {
   std::set<const Side*> passed;
+  if (!reads_tables(*side.source)) return 0;
   for (const TermId condition : side.source->is_left ? side.on : rest_) {
     auto pair = sides_of_equality(terms_, condition);
     if (!pair) continue;
@@ -178,7 +186,8 @@ Result<std::size_t> Joins::narrow(Side& side, std::size_t most) {
     if (most == kMostPassedKeys && (terms_[own].op != Op::input || turn_of(*other) >= Turn::whole)) continue;
     if (const Relation* const rows = context_.surroundings.rows_of(other->flow->tree))
       other->flow->tree = make_tree(*rows);
-    if (const std::optional<TermId> list = TH_TRY(as_list(context_, own, *other->flow, theirs, most))) {
+    if (const std::optional<TermId> list =
+            TH_TRY(as_list(context_, own, *other->flow, theirs, other->source->is_domain ? kMostListedValues : most))) {
       side.scan.where.push_back(*list);
       passed.insert(other);
     }
@@ -191,7 +200,12 @@ Result<> Joins::scan(Side& side) {
     side.flow = TH_TRY(plan_source(context_, *side.source, side.scan.where, side.scan.keys));
     return {};
   }
-  side.flow = TH_TRY(plan_scan(context_, side.scan));
+  std::vector<TermId> ties = rest_;
+  for (const Side& each : sides_) {
+    std::ranges::copy(each.on, std::back_inserter(ties));
+    std::ranges::copy(each.source->outer_terms(), std::back_inserter(ties));
+  }
+  side.flow = TH_TRY(plan_first_rows(context_, block_, side.scan, ties));
   if (!side.scan.keys.empty()) return {};
   // Without keys there is a group also of no rows.
   const TermId has_rows = TH_TRY(terms_.within(side.count, 1, kUnbounded));
@@ -206,10 +220,24 @@ Side* Joins::next_to_join(Owners joined) {
     if (with_it == joined) continue;
     const auto is_ready = [&](TermId id) { return is_within(context_.owners_of(id) & all_sides_, with_it); };
     const auto ties = [&](TermId id) { return is_ready(id) && context_.owners_of(id)[side.source->owner]; };
-    if (side.source->is_left ? std::ranges::all_of(side.on, is_ready) : std::ranges::any_of(rest_, ties)) return &side;
+    if (std::ranges::all_of(side.source->outer_terms(), is_ready) &&
+        (side.source->is_left ? std::ranges::all_of(side.on, is_ready) : std::ranges::any_of(rest_, ties)))
+      return &side;
     if (untied == nullptr) untied = &side;
   }
   return untied;
+}
+
+Result<Flow> Joins::join_side(Flow flow, Side& side) {
+  const Source& source = *side.source;
+  const JoinKind kind = source.is_left ? JoinKind::left : JoinKind::inner;
+  if (side.flow) return join(context_, kind, std::move(flow), *side.flow, side.on);
+  if (!source.times)
+    return join_dependent(context_, kind, std::move(flow), source, side.scan.where, side.scan.keys, side.on);
+  flow = TH_TRY(add_series(context_, std::move(flow), *source.times, TH_TRY(terms_.add(source.columns[0]))));
+  TH_TRY(filter(context_, flow, side.scan.where));
+  TH_TRY(filter(context_, flow, side.on));
+  return flow;
 }
 
 Result<Flow> Joins::join_all() {
@@ -238,8 +266,7 @@ Result<Flow> Joins::join_all() {
     const auto ready = std::ranges::stable_partition(rest_, waits);
     side->on.insert(side->on.end(), ready.begin(), ready.end());
     rest_.erase(ready.begin(), ready.end());
-    const JoinKind kind = side->source->is_left ? JoinKind::left : JoinKind::inner;
-    flow = TH_TRY(join(context_, kind, std::move(flow), *side->flow, side->on));
+    flow = TH_TRY(join_side(std::move(flow), *side));
   }
   TH_TRY(filter(context_, flow, rest_));
   return flow;

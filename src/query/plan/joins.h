@@ -22,6 +22,7 @@ class Joins {
     Source* source = nullptr;
     std::vector<TermId> on;    // What is left of its LEFT JOIN's condition.
     bool is_by_key = false;    // It is joined by its whole primary key, as a small table is.
+    bool is_lateral = false;   // It is planned only when it is joined.
     TermId count = kNoTerm;    // Of the rows that one of its groups has. Only if it is stored.
     std::optional<Flow> flow;  // Once it is planned.
   };
@@ -54,6 +55,7 @@ class Joins {
   Result<std::size_t> narrow(Side& side, std::size_t most);
   Result<> scan(Side& side);
   Side* next_to_join(Owners joined);
+  Result<Flow> join_side(Flow flow, Side& side);
 
   Context& context_;
   Terms& terms_;

@@ -198,16 +198,16 @@ std::map<TermId, Search> searches_of(Context& context, const Block& block) {
   return searches;
 }
 
+}  // namespace
+
 Result<TermId> hash_of(Terms& terms, std::span<const TermId> keys) {
   TermId hash = TH_TRY(terms.integer(0));
   for (const TermId key : keys) {
-    const TermId of_null = TH_TRY(terms.call(Function::hash, {hash, TH_TRY(terms.integer(1))}, "a percentile"));
-    hash = TH_TRY(terms.coalesce(TH_TRY(terms.call(Function::hash, {key, hash}, "a percentile")), of_null));
+    const TermId of_null = TH_TRY(terms.call(Function::hash, {hash, TH_TRY(terms.integer(1))}, "a hash"));
+    hash = TH_TRY(terms.coalesce(TH_TRY(terms.call(Function::hash, {key, hash}, "a hash")), of_null));
   }
   return hash;
 }
-
-}  // namespace
 
 Result<Grouping> narrow_percentiles(Context& context, Block& block, absl::FunctionRef<Result<Grouping>()> group) {
   std::map<TermId, Search> searches = searches_of(context, block);

@@ -23,6 +23,9 @@ struct Grouping {
 // `group` plans the block's grouping, and is called with other terms in its percentiles for each round.
 Result<Grouping> narrow_percentiles(Context& context, Block& block, absl::FunctionRef<Result<Grouping>()> group);
 
+// 64 bits for each group of these keys.
+Result<TermId> hash_of(Terms& terms, std::span<const TermId> keys);
+
 // Whether the term has buckets that hold for one round only.
 bool is_narrowed(const Term& term);
 

@@ -66,6 +66,14 @@ Result<TermId> div(const Invocation& call) {
   return call.terms.call(Function::whole_quotient, {a, b}, call.name);
 }
 
+Result<TermId> shift(const Invocation& call) {
+  Terms& terms = call.terms;
+  const TermId number = TH_TRY(terms.convert(call.args[0], Type(), call.name));
+  const TermId factor = TH_TRY(terms.integer(Int128{1} << TH_TRY(whole_number(terms, call.args[1], 62, "a shift"))));
+  if (call.name == "<<") return terms.arithmetic('*', number, factor);
+  return terms.round(TH_TRY(terms.arithmetic('/', number, factor)), Rounding::down, 0);
+}
+
 Result<TermId> width_bucket(const Invocation& call) {
   Terms& terms = call.terms;
   TH_TRY(terms.needs_upgrade(call.name));
@@ -88,6 +96,9 @@ constexpr std::array kBuiltins{
     Builtin{"round trunc", 1, 2, round},
     Builtin{"floor ceil ceiling", 1, 1, round},
     Builtin{"mod", 2, 2, [](const Invocation& call) { return call.terms.arithmetic('%', call.args[0], call.args[1]); }},
+    Builtin{"&", 2, 2, plain_call<Function::bit_and>},
+    Builtin{"|", 2, 2, plain_call<Function::bit_or>},
+    Builtin{"<< >>", 2, 2, shift},
     Builtin{"div", 2, 2, div},
     Builtin{"width_bucket", 4, 4, width_bucket},
     Builtin{"sqrt", 1, 1, plain_call<Function::sqrt>},

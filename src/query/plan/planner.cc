@@ -2,12 +2,14 @@
 
 #include "base/contains.h"
 #include "query/plan/binder.h"
+#include "query/plan/derived.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/plan/headings.h"
 #include "query/plan/host_joins.h"
 #include "query/plan/joined_groups.h"
 #include "query/plan/joins.h"
+#include "query/plan/windows.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -15,7 +17,7 @@ namespace {
 
 // A condition on keys alone is applied to the rows, where a scan may take it. A float's key is not quite its value.
 void move_conditions_of_keys(Context& context, Block& block) {
-  if (block.keys.empty()) return;
+  if (block.keys.empty() || block.certain) return;
   std::vector<TermId> having;
   for (const TermId condition : conjuncts_of(context.terms, block.having, block.keys)) {
     bool is_of_keys = true;
@@ -37,7 +39,7 @@ std::optional<Scan> as_one_scan(Context& context, const Block& block) {
   Scan scan{.source = &source, .where = block.where, .keys = block.keys, .having = block.having};
   for (const auto& [aggregate, result] : block.aggregates) {
     const bool compares = aggregate.distinct || aggregate.fold > Fold::sum;
-    if (aggregate.fold == Fold::percentile || (compares && context.is_split(aggregate.term))) return std::nullopt;
+    if (aggregate.fold >= Fold::percentile || (compares && context.is_split(aggregate.term))) return std::nullopt;
     const bool unrounded = aggregate.fold == Fold::unrounded_sum;
     scan.aggregates.push_back({unrounded ? Aggregate{Fold::sum, aggregate.term} : aggregate, result, unrounded});
   }
@@ -49,9 +51,21 @@ std::optional<Scan> as_one_scan(Context& context, const Block& block) {
   return scan;
 }
 
+// The flow's columns are the keys and the aggregates.
+Result<> add_certain_groups(Context& context, const Block& block, Block::Certain certain, Flow& flow) {
+  std::vector<TermId> columns = certain.keys;
+  for (const Block::Aggregated& each : block.aggregates)
+    columns.push_back(TH_TRY(of_no_rows(context.terms, each.aggregate, each.result)));
+  const Flow empty = TH_TRY(plan_source(context, certain.source, certain.where, columns));
+  flow.tree = make_tree(AppendPlan(), {std::move(flow.tree), empty.tree});
+  push(flow, DistinctPlan{places_from(0, certain.keys.size())});
+  return {};
+}
+
 Result<Flow> plan_groups(Context& context, Block& block) {
   std::optional<Scan> scan = as_one_scan(context, block);
   Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block));
+  if (block.certain) TH_TRY(add_certain_groups(context, block, *block.certain, flow));
   TH_TRY(filter(context, flow, block.having));
   return flow;
 }
@@ -59,8 +73,7 @@ Result<Flow> plan_groups(Context& context, Block& block) {
 // Equal rows travel as one, with their count.
 Result<Flow> plan_rows(Context& context, Block& block) {
   Joins joins = TH_TRY(Joins::make(context, block));
-  for (const TermId id : block.output_terms()) joins.need(id);
-  for (const TermId id : block.sort_terms()) joins.need(id);
+  for (const TermId id : block.last_terms()) joins.need(id);
   Flow flow = TH_TRY(joins.join_all());
   if (const std::optional<TermId> weight = TH_TRY(joins.weight_without(nullptr))) {
     const std::uint32_t column = TH_TRY(append(context, flow, {&*weight, 1}));
@@ -105,39 +118,12 @@ bool lists_rows(const Block& block) {
   });
 }
 
-// The branch takes the conditions if it can, and gives only the columns that are wanted of it.
-Result<Flow> plan_branch(Context& context, const Source& source, Block branch, std::span<const TermId> conditions,
-                         std::span<const TermId> wanted) {
-  std::vector<TermId> columns(wanted.begin(), wanted.end());
-  std::map<TermId, TermId> replaced;
-  context.walk(conditions, [&](TermId id) {
-    if (context.terms[id].op != Op::input) return true;
-    replaced[id] = branch.outputs[source.position_of(context.terms[id])].term;
-    if (!branch.takes_conditions()) columns.push_back(id);
-    return false;
-  });
-  if (branch.takes_conditions()) {
-    for (const TermId condition : std::exchange(conditions, {}))
-      branch.add_condition(TH_TRY(context.rewrite(condition, replaced)));
-  }
-  // Ties go by the columns that travel, and each use of a name from WITH must see the same rows.
-  std::vector<Block::Output> outputs =
-      branch.distinct || !branch.takes_conditions() ? branch.outputs : std::vector<Block::Output>();
-  std::vector<TermId> labels(outputs.size(), kNoTerm);
-  for (const TermId column : columns) {
-    outputs.push_back(branch.outputs[source.position_of(context.terms[column])]);
-    labels.push_back(column);
-  }
-  branch.outputs = std::move(outputs);
-  Flow flow{TH_TRY(plan_block(context, std::move(branch))).tree, std::move(labels)};
-  TH_TRY(filter(context, flow, conditions));
-  return project(context, std::move(flow), wanted);
-}
-
 }  // namespace
 
 Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level) {
-  Context context(statement.text, surroundings, now_us, level);
+  const Session* const session = surroundings.session();
+  const absl::TimeZone zone = TH_TRY(find_zone(session != nullptr ? session->setting("TimeZone").value_or("") : "UTC"));
+  Context context(statement.text, surroundings, now_us, level, zone);
   Block block = TH_TRY(bind_select(context, *statement.parsed->select));
   QueryPlan plan{.lists_rows = lists_rows(block)};
   std::vector<TermId> checked;
@@ -146,7 +132,9 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
     checked.push_back(output.term);
   }
   plan.tree = TH_TRY(project(context, TH_TRY(plan_block(context, std::move(block))), checked)).tree;
-  for (const auto [number, type] : context.terms.parameter_types()) plan.parameter_types[number] = oid_of(type);
+  for (const auto [number, type] : context.terms.parameter_types())
+    plan.parameter_types[number] =
+        type == Type() && context.short_parameters.contains(number) ? oid::kInt4 : oid_of(type);
   return plan;
 }
 
@@ -156,9 +144,8 @@ Result<Flow> plan_block(Context& context, Block block) {
   Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
   const std::vector<TermId> outputs = block.output_terms();
   if (block.has_windows) {
-    std::vector<TermId> used = block.sort_terms();
-    used.insert(used.end(), outputs.begin(), outputs.end());
-    TH_TRY(attach(context, flow, used));
+    TH_TRY(attach(context, flow, windows_of(context, block)));
+    TH_TRY(filter(context, flow, block.qualify));
   }
   if (block.distinct) {
     flow = TH_TRY(project(context, std::move(flow), outputs));
@@ -168,20 +155,6 @@ Result<Flow> plan_block(Context& context, Block block) {
   }
   if (!block.sorts.empty() || block.is_limited()) TH_TRY(sort(context, block, flow));
   return project(context, std::move(flow), outputs);
-}
-
-Result<Flow> plan_source(Context& context, Source& source, std::span<const TermId> conditions,
-                         std::span<const TermId> wanted) {
-  if (source.branches.empty()) {
-    Flow flow{make_tree(source.is_unit() ? Relation{1} : source.table.memory->rows)};
-    for (const Term& column : source.columns) flow.columns.push_back(TH_TRY(context.terms.add(column)));
-    TH_TRY(filter(context, flow, conditions));
-    return project(context, std::move(flow), wanted);
-  }
-  std::vector<Tree> trees;
-  for (Block& branch : source.branches)
-    trees.push_back(TH_TRY(plan_branch(context, source, std::move(branch), conditions, wanted)).tree);
-  return Flow{trees.size() == 1 ? trees[0] : make_tree(AppendPlan(), std::move(trees)), {wanted.begin(), wanted.end()}};
 }
 
 }  // namespace th::query

@@ -17,8 +17,4 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
 // Its columns are the block's outputs.
 Result<Flow> plan_block(Context& context, Block block);
 
-// The `wanted` columns of a source that is not stored, in the rows that pass the conditions. It uses its branches up.
-Result<Flow> plan_source(Context& context, Source& source, std::span<const TermId> conditions,
-                         std::span<const TermId> wanted);
-
 }  // namespace th::query

@@ -23,6 +23,7 @@ class ScanPlanner {
     stage_.lists_rows = scan_.lists_rows;
     stage_.is_joined = scan_.is_joined;
     stage_.may_prune = scan_.may_prune;
+    stage_.is_looked_up = context.is_in_lookup;
   }
 
   Result<Flow> run() && {

@@ -18,6 +18,48 @@ std::unexpected<Error> no_table(const std::string& alias) {
 
 }  // namespace
 
+Result<> Outside::open_domain() {
+  const Owner owner = TH_TRY(context_.new_owner());
+  domain_ = {owner, TH_TRY(context_.add_input({Op::input}, {.owner = owner, .bits = 32}))};
+  return {};
+}
+
+Result<TermId> Outside::find(const Syntax& name) {
+  const Scope::Found found = sees_tables_ ? TH_TRY(scope_.find(name)) : Scope::Found();
+  const TermId outer =
+      TH_TRY(found.column != nullptr ? scope_.term_of(found) : scope_.find_outside(name, sees_tables_));
+  if (context_.terms.facts(outer).is_fixed) return outer;
+  is_used_ = true;
+  if (!domain_) return outer;
+  const auto place = static_cast<std::size_t>(std::ranges::find(domain_->outer, outer) - domain_->outer.begin());
+  if (place == domain_->outer.size()) {
+    const Context::Input input{
+        .owner = domain_->owner, .origin = context_.input_of(outer).origin, .bits = context_.bits_of(outer)};
+    domain_->outer.push_back(outer);
+    domain_->columns.push_back(
+        TH_TRY(context_.add_input({Op::input, context_.terms.type(outer), context_.terms[outer].nullable}, input)));
+  }
+  return domain_->columns[place];
+}
+
+void Scope::swap_tables(std::size_t first, std::size_t middle) {
+  std::vector<Named> swapped;
+  for (const auto [from, to] : {std::pair(0UZ, first), {middle, tables_.size()}, {first, middle}})
+    std::ranges::move(std::span(tables_).subspan(from, to - from), std::back_inserter(swapped));
+  tables_ = std::move(swapped);
+}
+
+std::vector<std::string> Scope::common_names(std::size_t first, std::size_t middle) {
+  std::vector<std::string> names;
+  for (const Named& table : std::span(tables_).subspan(first, middle - first)) {
+    for (const Name& column : table.columns) {
+      const Result<Found> other = find({Syntax::Kind::column, column.name}, middle);
+      if (!column.is_merged && (!other || (other->column != nullptr && !other->is_loose))) names.push_back(column.name);
+    }
+  }
+  return names;
+}
+
 bool Scope::has_table(const std::string& alias) const {
   return std::ranges::any_of(tables_, [&](const Named& table) { return absl::EqualsIgnoreCase(table.alias, alias); });
 }
@@ -49,7 +91,8 @@ Result<Scope::Found> Scope::find(const Syntax& name, std::size_t first, std::siz
   std::array<std::vector<Found>, 2> found;  // The loose ones count only if there are no others.
   for (std::size_t at = first; at < std::min(end, tables_.size()); ++at) {
     if (!name.owner.empty() && !absl::EqualsIgnoreCase(name.owner, tables_[at].alias)) continue;
-    const Found own = TH_TRY(find_in(tables_[at], name.name));
+    Found own = TH_TRY(find_in(tables_[at], name.name));
+    if (own.column != nullptr && name.owner.empty()) own.joint = own.column->joint;
     if (own.column != nullptr && (!own.column->is_merged || !name.owner.empty()))
       found[own.is_loose ? 1 : 0].push_back(own);
   }
@@ -58,12 +101,9 @@ Result<Scope::Found> Scope::find(const Syntax& name, std::size_t first, std::siz
   return best.empty() ? Found() : best[0];
 }
 
-Result<TermId> Scope::find_outside(const Syntax& name) {
-  const bool has_owner = name.owner.empty() || has_table(name.owner);
-  if (outer_ != nullptr && (name.owner.empty() || !has_owner)) {
-    const Found found = TH_TRY(outer_->find(name));
-    return found.column != nullptr ? term_of(*found.column) : outer_->find_outside(name);
-  }
+Result<TermId> Scope::find_outside(const Syntax& name, bool sees_tables) {
+  const bool has_owner = name.owner.empty() || (sees_tables && has_table(name.owner));
+  if (outer_ != nullptr && (name.owner.empty() || !has_owner)) return outer_->find(name);
   if (!has_owner) return no_table(name.owner);
   return bad_sql("the table has no column {}; text goes in single quotes", quoted_text(name.name));
 }
@@ -80,7 +120,19 @@ Result<std::vector<Block::Output>> Scope::all_columns(const std::string& owner) 
   for (const Named& table : tables_) {
     for (const Name& column : table.columns) {
       if (owner.empty() ? !column.is_merged : absl::EqualsIgnoreCase(table.alias, owner))
-        all.push_back({column.name, TH_TRY(term_of(column)), column.declared});
+        all.push_back(
+            {column.name, owner.empty() && column.joint ? *column.joint : TH_TRY(term_of(column)), column.declared});
+    }
+  }
+  return all;
+}
+
+Result<std::vector<Block::Output>> Scope::all_names() {
+  std::vector<Block::Output> all;
+  for (const Named& table : tables_) {
+    for (const Name& column : table.columns) {
+      all.push_back({column.name, TH_TRY(term_of(column)), column.declared, table.alias, column.is_merged});
+      if (column.joint) all.push_back({.term = *column.joint, .table = table.alias, .is_joint = true});
     }
   }
   return all;

@@ -5,6 +5,30 @@
 
 namespace th::query {
 
+class Scope;
+
+// What a nested SELECT sees of the one round it.
+class Outside {
+ public:
+  // One in FROM sees the tables beside it only if it is LATERAL.
+  Outside(Context& context, Scope& scope, bool sees_tables)
+      : context_(context), scope_(scope), sees_tables_(sees_tables) {}
+
+  // From now on, an outer name stands for a column of the domain.
+  Result<> open_domain();
+  const std::optional<Domain>& domain() const { return domain_; }
+  bool is_used() const { return is_used_; }
+
+  Result<TermId> find(const Syntax& name);
+
+ private:
+  Context& context_;
+  Scope& scope_;
+  const bool sees_tables_;
+  bool is_used_ = false;
+  std::optional<Domain> domain_;
+};
+
 // The columns that the expressions of one SELECT can name. The case of a name counts only where it must.
 class Scope {
  public:
@@ -12,28 +36,39 @@ class Scope {
   struct Name {
     std::string name;
     std::variant<TermId, Term> value;
-    Oid declared = 0;        // See Block::Output.
-    bool is_merged = false;  // USING has made it one with a column to its left.
+    Oid declared = 0;             // See Block::Output.
+    bool is_merged = false;       // USING has made it one with a column to its left.
+    std::optional<TermId> joint;  // Of a column that it was made one with: its value without the table's name.
   };
   struct Found {
     Name* column = nullptr;
     bool is_loose = false;  // It differs from the name in more than case, as by an underscore.
+    std::optional<TermId> joint;
   };
 
-  // `outer` is that of the SELECT in whose expression this one stands, or null.
-  Scope(Terms& terms, Scope* outer) : terms_(terms), outer_(outer) {}
+  // `outer` may be null.
+  Scope(Terms& terms, Outside* outer) : terms_(terms), outer_(outer) {}
+
+  bool has_outside() const { return outer_ != nullptr; }
 
   // `schema` is null unless these are its columns.
   Result<> add_table(std::string alias, std::vector<Name> columns, const Schema* schema);
   std::size_t tables() const { return tables_.size(); }
+  // Moves the tables from `middle` on to the place `first`.
+  void swap_tables(std::size_t first, std::size_t middle);
+  // Those that tables from `first` to `middle` share with the tables after them.
+  std::vector<std::string> common_names(std::size_t first, std::size_t middle);
 
   // Among the tables from `first` to `end`. The column is null if there is none.
   Result<Found> find(const Syntax& name, std::size_t first = 0, std::size_t end = SIZE_MAX);
   // For a name that is none of its own.
-  Result<TermId> find_outside(const Syntax& name);
+  Result<TermId> find_outside(const Syntax& name, bool sees_tables = true);
   Result<TermId> term_of(const Name& column);
+  Result<TermId> term_of(const Found& found) { return found.joint ? *found.joint : term_of(*found.column); }
   // What `*` or `owner.*` stands for.
   Result<std::vector<Block::Output>> all_columns(const std::string& owner);
+  // All that can be named, for a join in brackets.
+  Result<std::vector<Block::Output>> all_names();
 
  private:
   struct Named {
@@ -46,7 +81,7 @@ class Scope {
   bool has_table(const std::string& alias) const;
 
   Terms& terms_;
-  Scope* const outer_;
+  Outside* const outer_;
   std::vector<Named> tables_;
 };
 

@@ -2,146 +2,203 @@
 
 #include "ingest/formats/bad_input.h"
 #include "query/plan/binder.h"
+#include "query/plan/dependent.h"
+#include "query/plan/derived.h"
+#include "query/plan/series.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
 namespace {
 
 using Names = std::vector<Scope::Name>;
+using Outputs = std::vector<Block::Output>;
+
+bool is_left(const From& from) { return from.join == From::Join::left || from.join == From::Join::swapped; }
 
 class SourceBinder {
  public:
-  SourceBinder(Context& context, ExpressionBinder& binder, Block& block, Scope& scope)
-      : context_(context), terms_(context.terms), binder_(binder), block_(block), scope_(scope) {}
+  SourceBinder(Context& context, ExpressionBinder& binder, UseOfRows use, Block& block, Scope& scope)
+      : context_(context), terms_(context.terms), binder_(binder), use_(use), block_(block), scope_(scope) {}
 
-  Result<> add(const From& from, bool may_lend_groups) {
-    const bool is_left = from.join == From::Join::left;
+  Result<> add(const From& from, bool is_alone) {
     if (from.join == From::Join::comma) first_joined_ = scope_.tables();
-    const Table table = from.selects.empty() ? TH_TRY(context_.surroundings.find_table(from.table)) : Table();
-    Names names = TH_TRY(from.selects.empty() ? add_table(table, is_left) : add_selects(from, may_lend_groups));
-    if (from.column_names.size() > names.size())
-      return bad_sql("{} has only {} columns to name", quoted_text(from.alias), names.size());
-    for (std::size_t at = 0; at < from.column_names.size(); ++at) names[at].name = from.column_names[at];
-    TH_TRY(scope_.add_table(from.alias, std::move(names), from.column_names.empty() ? table.schema : nullptr));
-    std::vector<TermId> on;
-    for (const std::string& name : from.using_names) on.push_back(TH_TRY(bind_using(name)));
-    if (from.on) on.push_back(TH_TRY(terms_.condition(TH_TRY(binder_.bind(*from.on, {"ON"})), "ON")));
-    std::ranges::copy(on, std::back_inserter(is_left ? block_.sources.back().on : block_.where));
+    const std::size_t first_own = scope_.tables();
+    TH_TRY(from.function ? add_function(from) : from.selects.empty() ? add_table(from) : add_selects(from, is_alone));
+    const std::vector<TermId> on = TH_TRY(bind_conditions(from, first_own));
+    std::ranges::copy(on, std::back_inserter(is_left(from) ? block_.sources.back().on : block_.where));
+    return {};
+  }
+
+  Result<> add_full_join(const From& left, const From& right) {
+    std::array<Block, 2> sides;
+    for (std::size_t at = 0; const From* const from : {&left, &right})
+      sides[at++] = TH_TRY(bind_select(context_, *from->selects[0]));
+    const std::array outputs{sides[0].outputs, sides[1].outputs};
+    const Source& source =
+        block_.sources.emplace_back(TH_TRY(full_join_source(context_, std::move(sides[0]), std::move(sides[1]))));
+    TH_TRY(name_outputs(left, outputs[0], source.columns));
+    const std::size_t first_own = scope_.tables();
+    TH_TRY(name_outputs(right, outputs[1], std::span(source.columns).subspan(outputs[0].size())));
+    std::vector<TermId> on = TH_TRY(bind_conditions(right, first_own));
+    if (!std::ranges::all_of(on, [&](TermId id) { return context_.rests_within(id, only(source.owner)); }))
+      return unsupported("a subquery or an outer column in the condition of a FULL JOIN");
+    block_.sources.back().full_on = std::move(on);
     return {};
   }
 
   Result<> finish() {
-    if (block_.sources.empty() || block_.sources[0].is_left)
+    if (block_.sources.empty() || block_.sources[0].is_left || is_lateral(context_, block_.sources[0]))
       block_.sources.insert(block_.sources.begin(), {TH_TRY(context_.new_owner())});
     return {};
   }
 
  private:
-  Result<TermId> bind_using(const std::string& name) {
+  // Of the join with the tables from `first_own` on.
+  Result<std::vector<TermId>> bind_conditions(const From& from, std::size_t first_own) {
+    if (from.join == From::Join::swapped) {
+      scope_.swap_tables(first_joined_, first_own);
+      first_own = first_joined_ + scope_.tables() - first_own;
+    }
+    std::vector<TermId> on;
+    for (const std::string& name : from.is_natural ? scope_.common_names(first_joined_, first_own) : from.using_names)
+      on.push_back(TH_TRY(bind_using(name, first_own, from.join)));
+    if (from.on) on.push_back(TH_TRY(terms_.condition(TH_TRY(binder_.bind(*from.on, {"ON"})), "ON")));
+    return on;
+  }
+
+  Result<TermId> bind_using(const std::string& name, std::size_t first_right, From::Join join) {
     const Syntax column{Syntax::Kind::column, name};
-    const std::size_t last = scope_.tables() - 1;
-    Scope::Name* const left = TH_TRY(scope_.find(column, first_joined_, last)).column;
-    Scope::Name* const right = TH_TRY(scope_.find(column, last)).column;
-    if (left == nullptr || right == nullptr) return bad_sql("USING needs a column {} on both sides", quoted_text(name));
-    right->is_merged = true;
-    const TermId own = TH_TRY(scope_.term_of(*left));
-    return terms_.compare("=", own, TH_TRY(scope_.term_of(*right)));
+    const Scope::Found left = TH_TRY(scope_.find(column, first_joined_, first_right));
+    const Scope::Found right = TH_TRY(scope_.find(column, first_right));
+    if (left.column == nullptr || right.column == nullptr)
+      return bad_sql("USING needs a column {} on both sides", quoted_text(name));
+    const TermId own = TH_TRY(scope_.term_of(left));
+    const TermId other = TH_TRY(scope_.term_of(right));
+    right.column->is_merged = true;
+    if (join == From::Join::swapped) left.column->joint = other;
+    if (join == From::Join::full) left.column->joint = TH_TRY(terms_.coalesce(own, other));
+    return terms_.compare("=", own, other);
   }
 
-  void add_column(Names& names, std::string name, Type type, bool nullable, Context::Input input) {
-    Source& source = block_.sources.back();
-    input.owner = source.owner;
-    source.columns.push_back(context_.numbered({Op::input, type, nullable || source.is_left}, input));
-    names.push_back({std::move(name), source.columns.back()});
+  Result<> name_columns(const From& from, Names names, const Schema* schema = nullptr) {
+    if (from.column_names.size() > names.size())
+      return bad_sql("{} has only {} columns to name", quoted_text(from.alias), names.size());
+    for (std::size_t at = 0; at < from.column_names.size(); ++at) names[at].name = from.column_names[at];
+    return scope_.add_table(from.alias, std::move(names), from.column_names.empty() ? schema : nullptr);
   }
 
-  Result<Names> add_table(const Table& table, bool is_left) {
-    block_.sources.push_back({.owner = TH_TRY(context_.new_owner()), .table = table, .is_left = is_left});
+  // They have the values of `columns`, unless they were flattened. A join in brackets gives several tables.
+  Result<> name_outputs(const From& from, const Outputs& outputs, std::span<const Term> columns = {}) {
     Names names;
+    for (std::size_t at = 0; at < outputs.size(); ++at) {
+      const Block::Output& output = outputs[at];
+      Scope::Name name{output.name, output.term, output.declared, output.is_merged};
+      if (!columns.empty()) name.value = columns[at];
+      output.is_joint ? void(names.back().joint = TH_TRY(scope_.term_of(name))) : names.push_back(std::move(name));
+      if (from.selects[0]->is_bracket && (at + 1 == outputs.size() || outputs[at + 1].table != output.table))
+        TH_TRY(scope_.add_table(output.table, std::exchange(names, {}), nullptr));
+    }
+    return from.selects[0]->is_bracket ? Result<>() : name_columns(from, std::move(names));
+  }
+
+  Result<> add_table(const From& from) {
+    const Table table = TH_TRY(context_.surroundings.find_table(from.table));
+    Source& source = block_.sources.emplace_back(
+        Source{.owner = TH_TRY(context_.new_owner()), .table = table, .is_left = is_left(from)});
+    Names names;
+    const auto add_column = [&](std::string name, Type type, bool nullable, Context::Input input) {
+      input.owner = source.owner;
+      source.columns.push_back(context_.numbered({Op::input, type, nullable || source.is_left}, input));
+      names.push_back({std::move(name), source.columns.back()});
+    };
     if (table.memory != nullptr) {
       for (std::size_t at = 0; const std::string& name : table.memory->names)
-        add_column(names, name, table.memory->rows[at++].type, /*nullable=*/true, {.bits = 64});
-      return names;
+        add_column(name, table.memory->rows[at++].type, /*nullable=*/true, {.bits = 32});
+      return name_columns(from, std::move(names));
     }
     for (const Column& column : table.schema->columns) {
-      add_column(names, column.name, type_of(column.type, column.scale), column.nullable,
+      add_column(column.name, type_of(column.type, column.scale), column.nullable,
                  {.stored = &column,
                   .origin = &column,
                   .is_partition_key = column.id == table.schema->partition_by,
                   .bits = column.type == ColumnType::int32 ? 32 : 64});
     }
-    return names;
+    return name_columns(from, std::move(names), table.schema);
   }
 
-  Result<Names> add_selects(const From& from, bool may_lend_groups) {
+  // Any that is no series gives one row.
+  Result<> add_function(const From& from) {
+    if (is_left(from)) {
+      const From inner{.function = from.function, .has_ordinality = from.has_ordinality, .alias = from.alias};
+      From outer = from;
+      outer.selects = {std::make_shared<const Select>(Select{.items = {{{Syntax::Kind::star}}}, .from = {inner}})};
+      return add_selects(outer, /*is_alone=*/false);
+    }
+    const Syntax& call = *from.function;
+    const Place place{"FROM"};
+    Names names{{from.alias}, {"ordinality", TH_TRY(terms_.integer(1))}};
+    if (call.kind == Syntax::Kind::function && is_series(call.name)) {
+      const std::vector<TermId> args = TH_TRY(binder_.bind_all(call.args, place));
+      block_.sources.push_back(TH_TRY(series_source(context_, TH_TRY(series_size(terms_, call.name, args)))));
+      const TermId ordinal = TH_TRY(terms_.add(block_.sources.back().columns[0]));
+      names[0].value = TH_TRY(series_value(terms_, call.name, args, ordinal));
+      names[1].value = ordinal;
+    } else {
+      names[0].value = TH_TRY(binder_.bind(call, place));
+    }
+    names.resize(from.has_ordinality ? 2 : 1);
+    return name_columns(from, std::move(names));
+  }
+
+  Result<std::vector<Block>> bind_branches(const From& from, Outside& outside) {
+    const bool has_outside = from.is_lateral || (scope_.has_outside() && !from.is_named);
     std::vector<Block> branches;
-    for (const auto& select : from.selects) branches.push_back(TH_TRY(bind_select(context_, *select)));
-    const bool is_left = from.join == From::Join::left;
-    Block& first = branches[0];
-    if (branches.size() == 1 && !is_left && first.takes_conditions() && !first.distinct &&
-        (!first.is_grouped || may_lend_groups))
-      return flatten(std::move(first), may_lend_groups);
-    const auto has_others = [&](const Block& branch) { return branch.outputs.size() != first.outputs.size(); };
-    if (std::ranges::any_of(branches, has_others))
-      return bad_sql("the parts of a UNION or of VALUES must have the same number of columns");
-    block_.sources.push_back({.owner = TH_TRY(context_.new_owner()), .is_left = is_left});
-    std::vector<Type> types;
-    for (std::size_t at = 0; at < first.outputs.size(); ++at) types.push_back(TH_TRY(unify(branches, at)));
-    Names names;
-    for (std::size_t at = 0; at < types.size(); ++at) add_output(names, branches, at, types[at]);
-    block_.sources.back().branches = std::move(branches);
-    return names;
+    for (const auto& select : from.selects)
+      branches.push_back(TH_TRY(bind_select(context_, *select, has_outside ? &outside : nullptr)));
+    return branches;
   }
 
-  // Converts one column of all branches to the type that holds them all.
-  Result<Type> unify(std::span<Block> branches, std::size_t column) {
-    std::vector<TermId> own;
-    for (const Block& branch : branches) own.push_back(branch.outputs[column].term);
-    own = TH_TRY(terms_.reread_together(own));
-    Type type = terms_.type(own[0]);
-    for (const TermId id : own) {
-      if (terms_.type(id) == type) continue;
-      const TermId so_far = TH_TRY(terms_.constant({type}));
-      type = terms_.type(TH_TRY(terms_.unify(so_far, id, "UNION")).first);
+  Result<> add_selects(const From& from, bool is_alone) {
+    Outside outside(context_, scope_, from.is_lateral);
+    std::vector<Block> branches = TH_TRY(bind_branches(from, outside));
+    const bool may_lend_groups = is_alone && !use_.changes_them;
+    if (Block& first = branches[0]; branches.size() == 1 && !is_left(from) && first.takes_conditions() &&
+                                    !first.distinct && (!first.is_grouped || may_lend_groups) &&
+                                    (first.sorts.empty() || !use_.shows_order))
+      return name_outputs(from, flatten(std::move(first), may_lend_groups));
+    if (outside.is_used()) {
+      TH_TRY(outside.open_domain());
+      branches = TH_TRY(bind_branches(from, outside));
     }
-    for (std::size_t at = 0; at < own.size(); ++at)
-      branches[at].outputs[column].term = TH_TRY(terms_.convert(own[at], type, "UNION"));
-    return type;
-  }
-
-  void add_output(Names& names, std::span<const Block> branches, std::size_t column, Type type) {
-    Context::Input input{.origin = context_.input_of(branches[0].outputs[column].term).origin, .bits = 0};
-    bool nullable = false;
+    Outputs outputs = branches[0].outputs;
     for (const Block& branch : branches) {
-      const TermId id = branch.outputs[column].term;
-      nullable |= terms_[id].nullable;
-      input.bits = std::max(input.bits, context_.bits_of(id));
-      if (context_.input_of(id).origin != input.origin) input.origin = nullptr;
+      for (std::size_t at = 0; at < std::min(outputs.size(), branch.outputs.size()); ++at)
+        outputs[at].declared = outputs[at].declared == branch.outputs[at].declared ? outputs[at].declared : 0;
     }
-    add_column(names, branches[0].outputs[column].name, type, nullable, input);
-    const Oid declared = branches[0].outputs[column].declared;
-    const auto agrees = [&](const Block& branch) { return branch.outputs[column].declared == declared; };
-    if (std::ranges::all_of(branches, agrees)) names.back().declared = declared;
+    Source& source = block_.sources.emplace_back(
+        TH_TRY(outside.domain() ? dependent_source(context_, std::move(branches), *outside.domain(), is_left(from))
+                                : derived_source(context_, std::move(branches), is_left(from))));
+    source.operation = from.operation;
+    return name_outputs(from, outputs, source.columns);
   }
 
   // An order that the outer SELECT does not change is kept.
-  Names flatten(Block inner, bool is_alone) {
-    Names names;
-    for (Block::Output& output : std::exchange(inner.outputs, {}))
-      names.push_back({std::move(output.name), output.term, output.declared});
+  Outputs flatten(Block inner, bool is_alone) {
+    Outputs outputs = std::exchange(inner.outputs, {});
     std::erase_if(inner.sources, [](const Source& source) { return source.is_unit(); });
     if (is_alone) {
       block_ = std::move(inner);
-      return names;
+      return outputs;
     }
     std::ranges::move(inner.sources, std::back_inserter(block_.sources));
     std::ranges::copy(inner.where, std::back_inserter(block_.where));
-    return names;
+    return outputs;
   }
 
   Context& context_;
   Terms& terms_;
   ExpressionBinder& binder_;
+  const UseOfRows use_;
   Block& block_;
   Scope& scope_;
   std::size_t first_joined_ = 0;  // The table after the last comma.
@@ -149,10 +206,11 @@ class SourceBinder {
 
 }  // namespace
 
-Result<> bind_sources(Context& context, ExpressionBinder& binder, std::span<const From> from, bool has_own_groups,
+Result<> bind_sources(Context& context, ExpressionBinder& binder, std::span<const From> from, UseOfRows use,
                       Block& block, Scope& scope) {
-  SourceBinder sources(context, binder, block, scope);
-  for (const From& table : from) TH_TRY(sources.add(table, from.size() == 1 && !has_own_groups));
+  SourceBinder sources(context, binder, use, block, scope);
+  if (from.size() == 2 && from[1].join == From::Join::full) return sources.add_full_join(from[0], from[1]);
+  for (const From& table : from) TH_TRY(sources.add(table, from.size() == 1));
   return sources.finish();
 }
 

@@ -23,28 +23,43 @@ class Subquery {
   Subquery(Context& context, Block block, Owner first)
       : context_(context), terms_(context.terms), block_(std::move(block)), inner_(~Owners() << first) {}
 
+  // Takes the conditions that name outer columns out of the block. False unless it can then be planned by itself.
+  Result<bool> untie(Syntax::Kind kind) {
+    if (kind == Syntax::Kind::exists) {
+      block_.outputs.resize(block_.distinct && block_.offset != 0 ? block_.outputs.size() : 0);
+      block_.distinct = !block_.outputs.empty();
+      block_.sorts.clear();
+      if (block_.limit != 0) block_.limit = UINT64_MAX;
+    }
+    if (kind != Syntax::Kind::scalar) return take_outer_conditions();
+    is_one_group_ = block_.is_grouped && block_.keys.empty() && block_.having.empty();
+    takes_first_ = block_.limit == 1 && block_.offset == 0;
+    if (takes_first_) block_.limit = UINT64_MAX;
+    if (!TH_TRY(take_outer_conditions())) return false;
+    if (!is_tied()) return true;
+    if (block_.distinct || context_.surroundings.remedies().narrows_lookups) return false;
+    const Source& source = block_.sources[0];
+    const bool lists_rows = takes_first_ && !block_.is_grouped && block_.sources.size() == 1 && source.is_stored();
+    const auto is_own = [&](TermId id) { return context_.rests_within(id, only(source.owner)); };
+    return !lists_rows || source.is_prepared() || context_.level < kPartitionLevel ||
+           !std::ranges::all_of(block_.where, is_own) || !TH_TRY(has_too_many_rows(context_, source, block_.where));
+  }
+
   Result<TermId> exists() {
-    block_.outputs.resize(block_.distinct && block_.offset != 0 ? block_.outputs.size() : 0);
-    block_.distinct = !block_.outputs.empty();
-    block_.sorts.clear();
     if (block_.limit == 0) return truth(false);
-    block_.limit = UINT64_MAX;
-    TH_TRY(take_outer_conditions());
     if (on_.empty()) block_.limit = 1;
     TH_TRY(plan_as_set(on_));
     return has_match(on_);
   }
 
-  // It is null if no row is equal, and some row might be but for a null.
-  Result<TermId> in(std::span<const TermId> subjects) {
-    if (subjects.size() != block_.outputs.size())
-      return bad_sql("IN compares {} values with a subquery of {} columns", subjects.size(), block_.outputs.size());
-    TH_TRY(take_outer_conditions());
+  // It is null if no row passes, and some row might but for a null.
+  Result<TermId> in(const std::string& sign, std::span<const TermId> subjects) {
+    if (sign != "=" && !is_tied()) return by_extremes(sign, subjects[0]);
     const TermIds outputs = block_.output_terms();
     TermIds equal;
     TermIds maybe_equal;
     for (std::size_t at = 0; at < subjects.size(); ++at) {
-      equal.push_back(TH_TRY(terms_.compare("=", subjects[at], outputs[at])));
+      equal.push_back(TH_TRY(terms_.compare(sign, subjects[at], outputs[at])));
       maybe_equal.push_back(TH_TRY(terms_.coalesce(equal.back(), TH_TRY(truth(true)))));
     }
     TH_TRY(plan_as_set(both(both(on_, equal), outputs)));
@@ -56,25 +71,23 @@ class Subquery {
   }
 
   Result<TermId> scalar() {
-    if (block_.outputs.size() != 1) return bad_sql("a subquery that stands for one value must have one column");
+    if (!is_tied()) return as_constant(takes_first_ ? 1 : 2);
     const TermId value = block_.outputs[0].term;
-    const bool is_one_group = block_.is_grouped && block_.keys.empty() && block_.having.empty();
-    const bool takes_first = block_.limit == 1 && block_.offset == 0;
-    if (takes_first) block_.limit = UINT64_MAX;
-    TH_TRY(take_outer_conditions(is_one_group));
-    if (on_.empty() && is_inner(value)) return as_constant(takes_first ? 1 : 2);
-    if (block_.distinct || block_.is_limited()) return unsupported(kOuterColumn);
-    const TermId otherwise = TH_TRY(is_one_group ? of_no_rows(value) : terms_.constant({terms_.type(value)}));
+    const TermId otherwise = TH_TRY(is_one_group_ ? without_rows(value) : terms_.constant({terms_.type(value)}));
     const TermIds used = both(on_, {&value, 1});
+    const bool was_in_lookup = std::exchange(context_.is_in_lookup, true);
     TH_TRY(plan_with(parts_of(used, inner_)));
+    context_.is_in_lookup = was_in_lookup;
     const TermId matched = TH_TRY(mark(rows_));
     const TermId result = TH_TRY(terms_.choose(matched, value, otherwise));
-    return add_lookup({takes_first ? JoinKind::first : JoinKind::sole, rows_, on_, result}, used);
+    return look_up({takes_first_ ? JoinKind::first : JoinKind::sole, rows_, on_, result}, used);
   }
 
  private:
-  static constexpr std::string_view kOuterColumn = "a column of the outer query in that part of a subquery";
-
+  bool are_inner(std::span<const TermId> ids) const {
+    return std::ranges::all_of(ids, std::bind_front(&Subquery::is_inner, this));
+  }
+  bool is_tied() const { return !on_.empty() || !are_inner(block_.output_terms()); }
   bool is_inner(TermId id) const { return context_.rests_within(id, inner_); }
   bool is_outer(TermId id) const { return context_.rests_within(id, ~inner_); }
   Result<TermId> truth(bool value) { return terms_.constant({{Kind::boolean}, value ? 1 : 0}); }
@@ -96,32 +109,64 @@ class Subquery {
 
   // They become the condition of a join. Rows are grouped first, so those of WHERE must be equalities, whose inner
   // sides become further keys.
-  Result<> take_outer_conditions(bool may_lack_keys = false) {
-    const bool lacks_keys = block_.keys.empty();
+  Result<bool> take_outer_conditions() {
+    TermIds rest = both(both(block_.sort_terms(), block_.keys), block_.qualify);
+    const bool may_get_keys = (!block_.keys.empty() || is_one_group_) && !block_.certain;
     for (TermIds* const conditions : {&block_.where, &block_.having}) {
       for (const TermId condition : conjuncts_of(terms_, std::exchange(*conditions, {}), block_.keys)) {
         (is_inner(condition) ? *conditions : on_).push_back(condition);
         if (is_inner(condition) || !block_.is_grouped || conditions != &block_.where) continue;
         auto sides = sides_of_equality(terms_, condition);
         if (sides && !is_inner(sides->first)) std::swap(sides->first, sides->second);
-        if (!sides || !is_inner(sides->first) || !is_outer(sides->second) || (lacks_keys && !may_lack_keys))
-          return unsupported("a subquery with aggregates that is tied to the outer query in that way");
+        if (!sides || !is_inner(sides->first) || !is_outer(sides->second) || !may_get_keys) return false;
         if (!contains(block_.keys, sides->first)) block_.keys.push_back(sides->first);
       }
     }
-    return check_rest_is_inner(lacks_keys ? 0 : block_.keys.size());
+    for (const Block::Aggregated& each : block_.aggregates) rest.push_back(each.aggregate.term);
+    for (const Source& source : block_.sources) rest = both(both(std::move(rest), source.on), source.outer_terms());
+    return are_inner(rest) && (!is_tied() || (!block_.has_windows && !block_.is_limited()));
   }
 
-  Result<> check_rest_is_inner(std::size_t keys) const {
-    TermIds rest = both(block_.sort_terms(), std::span(block_.keys).first(keys));
-    for (const Block::Aggregated& each : block_.aggregates) rest.push_back(each.aggregate.term);
-    for (const Source& source : block_.sources) rest = both(std::move(rest), source.on);
-    const bool is_tied =
-        !on_.empty() || !std::ranges::all_of(block_.output_terms(), std::bind_front(&Subquery::is_inner, this));
-    if (!std::ranges::all_of(rest, std::bind_front(&Subquery::is_inner, this))) return unsupported(kOuterColumn);
-    if (is_tied && (block_.has_windows || block_.is_limited()))
-      return unsupported("a window, LIMIT or OFFSET in a subquery that names an outer column");
-    return {};
+  // The least and the greatest value, the number of values, and that of rows.
+  Result<const Relation*> find_extremes() {
+    const TermId value = block_.outputs[0].term;
+    const TermId one = TH_TRY(terms_.integer(1));
+    const std::array<Aggregate, 4> wanted{
+        {{Fold::min, value}, {Fold::max, value}, {Fold::count, value}, {Fold::count, one}}};
+    if (block_.is_grouped || !block_.takes_conditions()) {
+      TH_TRY(plan_with(std::array{value, one}));
+      push(rows_, GroupPlan{.aggregates = {{Fold::min, 0}, {Fold::max, 0}, {Fold::count, 0}, {Fold::count, 1}}});
+      return context_.surroundings.rows_of(rows_.tree);
+    }
+    const Owner owner = TH_TRY(context_.new_owner());
+    block_ = {.sources = std::move(block_.sources), .where = std::move(block_.where), .is_grouped = true};
+    TermIds results;
+    for (const Aggregate& aggregate : wanted) {
+      const Term result{Op::aggregate, aggregate.fold == Fold::count ? Type() : terms_.type(value), /*nullable=*/true};
+      results.push_back(TH_TRY(context_.add_input(result, {.owner = owner})));
+      block_.aggregates.push_back({aggregate, results.back()});
+    }
+    TH_TRY(plan_with(results));
+    return context_.surroundings.rows_of(rows_.tree);
+  }
+
+  // Some value passes if the least or the greatest does.
+  Result<TermId> by_extremes(const std::string& sign, TermId subject) {
+    const Type type = terms_.type(block_.outputs[0].term);
+    TH_TRY(check_order(terms_, block_.outputs[0].term));
+    const Relation* const found = TH_TRY(find_extremes());
+    TermIds tests;
+    for (const std::size_t column : {0, 1}) {
+      if (sign != "<>" && sign.starts_with('<') == (column == 0)) continue;
+      Constant extreme = found != nullptr ? TH_TRY(constant_at((*found)[column], 0)) : Constant();
+      extreme.type = type;
+      tests.push_back(TH_TRY(terms_.compare(sign, subject, TH_TRY(terms_.constant(std::move(extreme))))));
+    }
+    if (found != nullptr && (*found)[3].cells[0] == 0) return truth(false);
+    if (found != nullptr && (*found)[2].cells[0] != (*found)[3].cells[0]) tests.push_back(TH_TRY(terms_.null()));
+    TermId any = tests[0];
+    for (const TermId test : std::span(tests).subspan(1)) any = TH_TRY(terms_.join(Op::any, any, test));
+    return any;
   }
 
   Result<> plan_with(std::span<const TermId> columns) {
@@ -185,7 +230,7 @@ class Subquery {
         return *list;
     }
     const TermId matched = TH_TRY(mark(rows));
-    return add_lookup({JoinKind::first, std::move(rows), on, matched, std::move(on_hosts)}, on);
+    return look_up({JoinKind::first, std::move(rows), on, matched, std::move(on_hosts)}, on);
   }
 
   // Adds a column that is true, and so null where a join has found no row.
@@ -195,20 +240,15 @@ class Subquery {
     return rows.columns[column] = TH_TRY(context_.add_column({Kind::boolean}));
   }
 
-  Result<TermId> add_lookup(Lookup lookup, std::span<const TermId> used) {
-    const Term term{Op::input, terms_.type(lookup.result), /*nullable=*/true, parts_of(used, ~inner_)};
-    const Context::Input input{.owner = TH_TRY(context_.new_owner()), .bits = context_.bits_of(lookup.result)};
-    const TermId id = TH_TRY(context_.add_input(term, input));
-    context_.lookups.emplace(id, std::move(lookup));
-    return id;
+  Result<TermId> look_up(Lookup lookup, std::span<const TermId> used) {
+    Term term{Op::input, terms_.type(lookup.result), /*nullable=*/true, parts_of(used, ~inner_)};
+    return add_lookup(context_, std::move(lookup), std::move(term));
   }
 
-  Result<TermId> of_no_rows(TermId value) {
+  Result<TermId> without_rows(TermId value) {
     std::map<TermId, TermId> replaced;
-    for (const auto& [aggregate, result] : block_.aggregates) {
-      const std::optional<Int128> none = aggregate.fold <= Fold::sum ? std::optional(0) : std::nullopt;
-      replaced[result] = TH_TRY(terms_.constant({terms_.type(result), none}));
-    }
+    for (const auto& [aggregate, result] : block_.aggregates)
+      replaced[result] = TH_TRY(of_no_rows(terms_, aggregate, result));
     return context_.rewrite(value, replaced);
   }
 
@@ -228,16 +268,35 @@ class Subquery {
   const Owners inner_;
   TermIds on_;  // The conditions that name outer columns.
   Flow rows_;
+  bool is_one_group_ = false;
+  bool takes_first_ = false;
   bool is_plain_ = false;  // Its rows are those of one source that pass its WHERE, and it has no lookup.
 };
 
 }  // namespace
 
-Result<TermId> subquery_term(Context& context, Syntax::Kind kind, std::span<const TermId> subjects, Block block,
-                             Owner first) {
+Result<std::optional<TermId>> subquery_term(Context& context, const Syntax& value, std::span<const TermId> subjects,
+                                            Block block, Owner first) {
+  TH_TRY(check_width(value, subjects, block));
   Subquery subquery(context, std::move(block), first);
-  if (kind == Syntax::Kind::in_select) return subquery.in(subjects);
-  return kind == Syntax::Kind::exists ? subquery.exists() : subquery.scalar();
+  if (!TH_TRY(subquery.untie(value.kind))) return std::nullopt;
+  if (value.kind == Syntax::Kind::in_select) return subquery.in(value.name, subjects);
+  return value.kind == Syntax::Kind::exists ? subquery.exists() : subquery.scalar();
+}
+
+Result<> check_width(const Syntax& value, std::span<const TermId> subjects, const Block& block) {
+  if (value.kind == Syntax::Kind::scalar && block.outputs.size() != 1)
+    return bad_sql("a subquery that stands for one value must have one column");
+  if (value.kind == Syntax::Kind::in_select && subjects.size() != block.outputs.size())
+    return bad_sql("IN compares {} values with a subquery of {} columns", subjects.size(), block.outputs.size());
+  return {};
+}
+
+Result<TermId> add_lookup(Context& context, Lookup lookup, Term term) {
+  const Context::Input input{.owner = TH_TRY(context.new_owner()), .bits = context.bits_of(lookup.result)};
+  const TermId id = TH_TRY(context.add_input(std::move(term), input));
+  context.lookups.emplace(id, std::move(lookup));
+  return id;
 }
 
 }  // namespace th::query

@@ -1,5 +1,6 @@
 #include "query/plan/terms.h"
 
+#include "ingest/formats/bad_input.h"
 #include "query/plan/time_arithmetic.h"
 #include "query/run/calendar.h"
 #include "query/run/evaluator.h"
@@ -27,8 +28,10 @@ Term term_of(Constant constant) {
 }
 
 // Whether one is compared with a constant of the other's type without being converted.
-bool has_place_for(Type type, Type constant) {
-  return (type.is_time() && constant.is_time()) || (type.kind == Kind::real && constant.is_number()) ||
+bool has_place_for(Type type, Type constant, bool has_zone) {
+  const bool is_on_its_clock = !has_zone || (type.kind == Kind::time) == (constant.kind == Kind::time);
+  return (type.is_time() && constant.is_time() && is_on_its_clock) ||
+         (type.kind == Kind::real && constant.is_number()) ||
          (type.kind == constant.kind && type.kind <= Kind::boolean);
 }
 
@@ -55,6 +58,11 @@ std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
 
 std::unexpected<Error> months_only_as_constants() {
   return unsupported("an interval of months or years that is not a constant added to a time");
+}
+
+Terms::Terms(Level level, absl::TimeZone zone) : level_(level), zone_(zone) {
+  if (zone != absl::UTCTimeZone()) transitions_ = transitions_of(zone);
+  if (transitions_.size() == 1 && zone.At(absl::UnixEpoch()).offset == 0) transitions_.clear();
 }
 
 std::optional<Constant> Terms::constant_at(TermId id) const {
@@ -122,11 +130,12 @@ Result<TermId> Terms::call(Function function, std::vector<TermId> args, std::str
   const std::string_view letters = signature_of(function);
   for (std::size_t at = 0; at < args.size(); ++at) {
     const std::optional<Type> wanted = type_of_letter(letters[at]);
+    if (letters[at] == 'a' && type(args[at]).kind != Kind::text) args[at] = TH_TRY(convert(args[at], kText, what));
     if (wanted) args[at] = TH_TRY(wanted->is_time() ? time(args[at], what) : convert(args[at], *wanted, what));
   }
   if (!std::ranges::all_of(args, [this](TermId arg) { return facts_[arg].is_fixed; })) TH_TRY(needs_upgrade(what));
   rest.op = Op::call;
-  rest.type = type_of_letter(letters.back()).value_or(rest.type);
+  if (rest.type.kind != Kind::local_time) rest.type = type_of_letter(letters.back()).value_or(rest.type);
   rest.args = std::move(args);
   rest.low = {std::to_underlying(function)};
   TH_TRY(check_expression(rest));
@@ -142,10 +151,21 @@ Result<TermId> Terms::as_quotient_if_float(TermId id) {
   return add({.op = Op::to_real, .type = kQuotient, .args = {id}, .low = {1}});
 }
 
+Result<TermId> Terms::local(TermId id, std::string_view what) {
+  id = TH_TRY(time(id, what));
+  if (!has_zone() || type(id).kind != Kind::time) return id;
+  return call(Function::to_local, {id}, "a time zone", {.type = local_type(), .list = transitions_});
+}
+
 // Placeholders ascend, as bounds must, and a decimal is a fraction.
 Result<Constant> Terms::read(Constant constant, Type type) const {
-  if (constant.parameter == 0 || type.kind == Kind::text || type.kind == Kind::unknown)
-    return read_as(std::move(constant), type.kind);
+  if (constant.type == kText && constant.value && type.kind == Kind::text) {
+    if (constant.parameter != 0 && is_array(type)) parameter_types_.emplace(std::exchange(constant.parameter, 0), type);
+    std::optional<std::string> text = is_array(type) ? read_array(constant.text, type) : std::move(constant.text);
+    if (!text) return bad_sql("{} is not {}, such as '{{1,2}}'", quoted_text(constant.text), name_of(type));
+    return Constant{.type = type, .value = 0, .text = *std::move(text), .parameter = constant.parameter};
+  }
+  if (constant.parameter == 0 || type.kind == Kind::unknown) return read_as(std::move(constant), type.kind, zone_);
   if (type.kind == Kind::quotient || type.scale != 0) type = kAnyNumber;
   parameter_types_.emplace(constant.parameter, type);
   const Int128 unit = type.is_time() || type.kind == Kind::interval ? kDayUs : 1;
@@ -155,7 +175,7 @@ Result<Constant> Terms::read(Constant constant, Type type) const {
 }
 
 Result<TermId> Terms::reread(TermId id, Type type) {
-  if (terms_[id].op != Op::constant || this->type(id).kind != Kind::text) return id;
+  if (terms_[id].op != Op::constant || this->type(id) != kText || type == kText) return id;
   return constant(TH_TRY(read(constant_at(id).value_or(Constant()), type)));
 }
 
@@ -177,8 +197,12 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
     return long_constant(terms_[id].low.value(), from);
   if (type.is_float() && (from.kind == Kind::exact || from == kQuotient))
     return add({.op = Op::to_real, .type = type, .args = {id}, .low = {1}});
+  if (has_zone() && from.is_time() && type.kind == Kind::time)
+    return call(Function::from_local, {id}, "a time zone", {.list = transitions_});
+  if (from.kind == Kind::time && type.kind == Kind::local_time) return local(id, what);
+  if (is_array(from) && is_array(type)) return call(Function::to_array, {id}, what, {.type = type});
   const bool rescales = from.kind == Kind::exact && type.kind == Kind::exact && from.scale < type.scale;
-  if (!rescales && (from.kind != Kind::date || type.kind != Kind::time))
+  if (!rescales && (from.kind != Kind::date || !type.is_time()))
     return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));
   const TermId factor = TH_TRY(integer(power_of_ten(type.scale - from.scale)));
   return add({.op = Op::multiply, .type = type, .args = {id, factor}});
@@ -213,7 +237,7 @@ Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_v
              : one == kQuotient || other == kQuotient ? kQuotient
                                                       : Type{Kind::exact, std::max(one.scale, other.scale)};
   } else if (one.is_time() && other.is_time()) {
-    common = one == other ? one : Type{Kind::time};
+    common = one == other ? one : one.kind == Kind::time || other.kind == Kind::time ? Type{Kind::time} : local_type();
   } else if (one != other && one.kind != Kind::unknown && other.kind != Kind::unknown) {
     return mismatch(what, one, other);
   }
@@ -287,8 +311,10 @@ Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
   if (is_flipped) std::swap(a, b);
   const bool is_less = (sign == "<") != is_flipped;
   b = TH_TRY(reread(b, type(a)));
+  if (has_zone() && type(a).kind == Kind::time && type(b).is_time()) b = TH_TRY(convert(b, type(a), "a comparison"));
+  if (sign != "=" && is_array(type(a))) return unsupported("the order of arrays");
   const Constant fixed = constant_at(b).value_or(Constant());
-  if (fixed.value && has_place_for(type(a), fixed.type)) {
+  if (fixed.value && has_place_for(type(a), fixed.type, has_zone())) {
     const auto [low, high] = place_of(fixed, type(a));
     return sign == "=" ? within(a, low, high)
            : is_less   ? within(a, -kUnbounded, low - 1)
@@ -296,7 +322,7 @@ Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
   }
   std::tie(a, b) = TH_TRY(unify(a, b, "a comparison"));
   if (sign != "=") return add({.op = Op::less, .type = kBoolean, .args = {is_less ? a : b, is_less ? b : a}});
-  if (fixed.value && type(a).kind == Kind::text) return listed(a, {fixed});
+  if (fixed.value && type(a).kind == Kind::text && type(a) == fixed.type) return listed(a, {fixed});
   return add({.op = Op::equal, .type = kBoolean, .args = {a, b}});
 }
 
@@ -308,7 +334,7 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
   std::vector<Constant> others;
   for (Constant& written : items) {
     Constant item = TH_TRY(read(std::move(written), subject));
-    const bool has_place = item.value && has_place_for(subject, item.type);
+    const bool has_place = item.value && has_place_for(subject, item.type, has_zone());
     const auto [low, high] = has_place ? place_of(item, subject) : std::pair(kUnbounded, kUnbounded);
     if (item.value && subject.kind == Kind::text && item.type == subject) {
       list.texts.push_back(std::move(item.text));

@@ -4,6 +4,7 @@
 
 #include "base/level.h"
 #include "query/plan/facts.h"
+#include "query/run/arrays.h"
 #include "query/run/calls.h"
 #include "query/run/constant.h"
 
@@ -26,7 +27,8 @@ class Terms {
   // What a quoted constant is read as where any number may stand.
   static constexpr Type kAnyNumber{Kind::exact, 3};
 
-  explicit Terms(Level level) : level_(level) {}
+  // `zone` is the session's.
+  Terms(Level level, absl::TimeZone zone);
 
   // Until the next is made.
   const Term& operator[](TermId id) const { return terms_[id]; }
@@ -47,6 +49,13 @@ class Terms {
   Result<TermId> retype(TermId id, Type type);
   // As a quotient, a float can become exact: by the digits that it prints.
   Result<TermId> as_quotient_if_float(TermId id);
+
+  // Outside UTC, instants and local times are two types, and the session's zone converts them.
+  bool has_zone() const { return !transitions_.empty(); }
+  const Transitions& transitions() const { return transitions_; }
+  Type local_type() const { return {has_zone() ? Kind::local_time : Kind::time}; }
+  // A time or a date as the session's clock shows it.
+  Result<TermId> local(TermId id, std::string_view what);
 
   // See read_as(). A placeholder becomes some value of the type, which is noted as its parameter's.
   Result<Constant> read(Constant constant, Type type) const;
@@ -93,6 +102,8 @@ class Terms {
   Result<TermId> round_to(Type type, TermId id, Rounding rounding, int digits);
 
   Level level_;
+  absl::TimeZone zone_;
+  Transitions transitions_;
   std::vector<Term> terms_;
   std::vector<Facts> facts_;
   mutable std::map<std::uint32_t, Type> parameter_types_;

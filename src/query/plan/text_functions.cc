@@ -10,8 +10,6 @@ namespace {
 // One match can take this many steps for each byte of a cell.
 constexpr std::size_t kMostPatternBytes = 256;
 
-Result<TermId> text(Terms& terms, std::string value) { return terms.constant({{Kind::text}, 0, std::move(value)}); }
-
 Result<std::string> pattern_at(const Terms& terms, TermId id, std::string_view function) {
   std::string pattern = TH_TRY(text_at(terms, id, fmt::format("the pattern of {}", function)));
   if (pattern.size() <= kMostPatternBytes) return pattern;
@@ -21,7 +19,7 @@ Result<std::string> pattern_at(const Terms& terms, TermId id, std::string_view f
 // The arguments, of which the one at `place` is a space unless it is given.
 Result<std::vector<TermId>> with_space(const Invocation& call, std::size_t place) {
   std::vector<TermId> args(call.args.begin(), call.args.end());
-  if (args.size() == place) args.push_back(TH_TRY(text(call.terms, " ")));
+  if (args.size() == place) args.push_back(TH_TRY(text_constant(call.terms, " ")));
   return args;
 }
 
@@ -48,7 +46,7 @@ Result<TermId> contains(const Invocation& call) {
 Result<TermId> concat(const Invocation& call) {
   Terms& terms = call.terms;
   const bool separates = call.name == "concat_ws";
-  const TermId empty = TH_TRY(text(terms, ""));
+  const TermId empty = TH_TRY(text_constant(terms, ""));
   TermId joined = empty;
   for (TermId part : call.args.subspan(separates ? 1 : 0)) {
     if (separates) part = TH_TRY(terms.call(Function::concat, {call.args[0], part}, call.name));
@@ -102,7 +100,39 @@ Result<std::string> like_as_expression(std::string_view pattern, char escape) {
   return expression + '$';
 }
 
+Result<TermId> quote_literal(Terms& terms, TermId text) {
+  const TermId quote = TH_TRY(text_constant(terms, "'"));
+  const TermId doubled =
+      TH_TRY(terms.call(Function::replace, {text, quote, TH_TRY(text_constant(terms, "''"))}, "quote_literal"));
+  return concatenated(terms, std::array{quote, doubled, quote});
+}
+
+// With %s, %I, %L and %%.
+Result<TermId> format(const Invocation& call) {
+  Terms& terms = call.terms;
+  const std::string pattern = TH_TRY(text_at(terms, call.args[0], "the pattern of format"));
+  std::vector<TermId> parts;
+  std::size_t used = 1;
+  for (std::string_view rest = pattern; true; rest.remove_prefix(2)) {
+    const std::string_view plain = rest.substr(0, rest.find('%'));
+    rest.remove_prefix(plain.size());
+    parts.push_back(TH_TRY(text_constant(terms, std::string(plain) + (rest.starts_with("%%") ? "%" : ""))));
+    if (rest.empty()) return concatenated(terms, parts);
+    if (rest.starts_with("%%")) continue;
+    if (rest.size() < 2 || !std::string_view("sIL").contains(rest[1])) return unsupported("this pattern of format");
+    if (used == call.args.size()) return bad_sql("format has too few arguments");
+    const TermId value = call.args[used++];
+    const TermId part = TH_TRY(rest[1] == 'I'   ? terms.call(Function::quote_ident, {value}, call.name)
+                               : rest[1] == 'L' ? quote_literal(terms, value)
+                                                : value);
+    parts.push_back(TH_TRY(terms.coalesce(part, TH_TRY(text_constant(terms, rest[1] == 'L' ? "NULL" : "")))));
+  }
+}
+
 constexpr std::array kBuiltins{
+    Builtin{"format", 1, SIZE_MAX, format},
+    Builtin{"quote_ident", 1, 1, plain_call<Function::quote_ident>},
+    Builtin{"quote_literal", 1, 1, [](const Invocation& call) { return quote_literal(call.terms, call.args[0]); }},
     Builtin{"length char_length character_length", 1, 1, plain_call<Function::length>},
     Builtin{"octet_length strlen", 1, 1, plain_call<Function::octet_length>},
     Builtin{"strpos position instr", 2, 2, plain_call<Function::strpos>},
@@ -132,7 +162,16 @@ constexpr std::array kBuiltins{
 
 std::span<const Builtin> text_functions() { return kBuiltins; }
 
+Result<TermId> text_constant(Terms& terms, std::string value) { return terms.constant({kText, 0, std::move(value)}); }
+
+Result<TermId> concatenated(Terms& terms, std::span<const TermId> parts) {
+  TermId joined = parts[0];
+  for (const TermId part : parts.subspan(1)) joined = TH_TRY(terms.call(Function::concat, {joined, part}, "||"));
+  return joined;
+}
+
 Result<TermId> like(Terms& terms, std::span<const TermId> args, bool ignores_case) {
+  if (terms[args[1]].op == Op::null) return terms.constant({{Kind::boolean}});
   TermId subject = TH_TRY(terms.convert(args[0], {Kind::text}, "LIKE"));
   const TermId pattern = ignores_case ? TH_TRY(terms.call(Function::lower, {args[1]}, "ILIKE")) : args[1];
   if (ignores_case) subject = TH_TRY(terms.call(Function::lower, {subject}, "ILIKE"));

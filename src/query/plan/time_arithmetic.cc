@@ -51,6 +51,7 @@ Result<TermId> scale(Terms& terms, char sign, TermId interval, TermId factor) {
 }
 
 Result<TermId> difference(Terms& terms, TermId a, TermId b) {
+  if (terms.has_zone()) std::tie(a, b) = TH_TRY(terms.unify(a, b, "-"));
   const TermId length = TH_TRY(terms.add({.op = Op::subtract, .type = kInterval, .args = {a, b}}));
   if (terms.type(a).kind != Kind::date || terms.type(b).kind != Kind::date) return length;
   return terms.call(Function::whole_quotient, {length, TH_TRY(terms.integer(kDayUs))}, "a difference of dates");
@@ -63,12 +64,20 @@ Result<TermId> add_days(Terms& terms, int sign, TermId date, TermId days) {
 
 Result<TermId> shift(Terms& terms, int sign, TermId time, TermId interval) {
   const auto [months, rest] = TH_TRY(parts_of(terms, interval));
+  const Type type = terms.type(time).kind == Kind::time ? Type{Kind::time} : terms.local_type();
+  const Int128 fixed_us = terms.constant_at(rest).value_or(Constant()).value.value_or(1);
+  // Months and whole days follow the session's calendar.
+  if (type != terms.local_type() && (months != 0 || (fixed_us != 0 && fixed_us % kDayUs == 0))) {
+    const TermId local = TH_TRY(terms.local(time, "+"));
+    return terms.convert(TH_TRY(shift(terms, sign, local, interval)), type, "+");
+  }
   if (months != 0) {
     const TermId count = TH_TRY(terms.integer(Int128{sign} * months));
-    time = TH_TRY(terms.call(Function::add_months, {time, count}, "adding months to a time that is not constant"));
+    time = TH_TRY(terms.call(Function::add_months, {time, count}, "adding months to a time that is not constant",
+                             {.type = type}));
   }
   const TermId length = TH_TRY(terms.add({.op = Op::multiply, .args = {rest, TH_TRY(terms.integer(sign))}}));
-  return terms.add({.op = Op::add, .type = {Kind::time}, .args = {time, length}});
+  return terms.add({.op = Op::add, .type = type, .args = {time, length}});
 }
 
 // A quoted constant after a time is an interval, or else a time that is taken from it.

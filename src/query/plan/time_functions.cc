@@ -31,19 +31,26 @@ Result<Constant> unit_at(const Invocation& call) {
   return width;
 }
 
-Result<TermId> in_zone(Terms& terms, Function direction, TermId zone, TermId time) {
-  return terms.call(direction, {time}, "a time zone",
-                    {.list = TH_TRY(transitions_of(TH_TRY(text_at(terms, zone, "a time zone", "UTC"))))});
+Result<Transitions> zone_at(const Terms& terms, TermId id) {
+  return transitions_of(TH_TRY(find_zone(TH_TRY(text_at(terms, id, "a time zone", "UTC")))));
+}
+
+Result<TermId> in_zone(Terms& terms, Function direction, const Transitions& zone, TermId time) {
+  const Type type = direction == Function::to_local ? terms.local_type() : kTime;
+  return terms.call(direction, {time}, "a time zone", {.type = type, .list = zone});
 }
 
 Result<TermId> date_trunc(const Invocation& call) {
   Terms& terms = call.terms;
   const Constant width = TH_TRY(unit_at(call));
-  const TermId time = TH_TRY(terms.time(call.args[1], call.name));
-  if (call.args.size() == 2) return bucket(terms, width, time, kTime);
-  const TermId local = TH_TRY(in_zone(terms, Function::to_local, call.args[2], time));
-  const TermId start = TH_TRY(bucket(terms, width, local, kTime));
-  if (width.months != 0 || width.value >= kDayUs) return in_zone(terms, Function::from_local, call.args[2], start);
+  TermId time = TH_TRY(terms.time(call.args[1], call.name));
+  if (call.args.size() == 2 && (!terms.has_zone() || terms.type(time) == terms.local_type()))
+    return bucket(terms, width, time, terms.local_type());
+  if (terms.has_zone()) time = TH_TRY(terms.convert(time, kTime, call.name));
+  const Transitions zone = call.args.size() == 2 ? terms.transitions() : TH_TRY(zone_at(terms, call.args[2]));
+  const TermId local = TH_TRY(in_zone(terms, Function::to_local, zone, time));
+  const TermId start = TH_TRY(bucket(terms, width, local, terms.local_type()));
+  if (width.months != 0 || width.value >= kDayUs) return in_zone(terms, Function::from_local, zone, start);
   // Of an hour that is repeated, each keeps its offset.
   return terms.arithmetic('-', time, TH_TRY(terms.arithmetic('-', local, start)));
 }
@@ -51,14 +58,15 @@ Result<TermId> date_trunc(const Invocation& call) {
 Result<TermId> time_bucket(const Invocation& call) {
   Terms& terms = call.terms;
   const Constant width = TH_TRY(terms.read(terms.constant_at(call.args[0]).value_or(Constant()), kInterval));
-  const TermId time = TH_TRY(terms.convert(call.args[1], kTime, call.name));
+  const Type type = terms.type(TH_TRY(terms.time(call.args[1], call.name))) == kTime ? kTime : terms.local_type();
+  const TermId time = TH_TRY(terms.convert(call.args[1], type, call.name));
   std::optional<Int128> origin_us = kMondayUs;
   if (call.args.size() == 3) {
-    origin_us = terms.constant_at(TH_TRY(terms.time(call.args[2], call.name))).value_or(Constant()).value;
+    origin_us = terms.constant_at(TH_TRY(terms.convert(call.args[2], type, call.name))).value_or(Constant()).value;
     if (width.months != 0) return unsupported("an origin for buckets of months");
   }
   if (!origin_us) return bad_sql("the origin of {} must be a constant", call.name);
-  const TermId start = TH_TRY(bucket(terms, width, time, kTime, static_cast<std::int64_t>(*origin_us)));
+  const TermId start = TH_TRY(bucket(terms, width, time, type, static_cast<std::int64_t>(*origin_us)));
   return terms.type(call.args[1]).kind == Kind::date && call.name != "date_bin" ? date_of(terms, start) : start;
 }
 
@@ -90,7 +98,7 @@ Result<TermId> derived_part(Terms& terms, const std::string& unit, TermId time) 
     return part(terms, TimePart::year, TH_TRY(terms.arithmetic('+', monday, TH_TRY(terms.integer(3)))));
   }
   if (unit != "millisecond" && unit != "microsecond") return unsupported("the unit " + quoted_text(unit));
-  const TermId minute = TH_TRY(bucket(terms, {kInterval, 60 * kSecondUs}, time, kTime));
+  const TermId minute = TH_TRY(bucket(terms, {kInterval, 60 * kSecondUs}, time, terms.local_type()));
   return whole(terms, TH_TRY(terms.arithmetic('-', time, minute)), unit == "millisecond" ? 1000 : 1);
 }
 
@@ -101,9 +109,10 @@ Result<TermId> extract(const Invocation& call) {
   std::string unit(absl::StripSuffix(absl::AsciiStrToLower(written), "s"));
   if (unit == "dayofweek" || unit == "dayofyear") unit = unit == "dayofweek" ? "dow" : "doy";
   const bool is_interval = terms.type(call.args.back()) == kInterval;
-  const TermId time = is_interval ? call.args.back() : TH_TRY(terms.time(call.args.back(), "extract"));
+  TermId time = is_interval ? call.args.back() : TH_TRY(terms.time(call.args.back(), "extract"));
   if (unit == "epoch") return terms.retype(time, kSeconds);
   if (is_interval) return part_of_interval(terms, unit, time);
+  time = TH_TRY(terms.local(time, "extract"));
   // In the order of TimePart.
   constexpr std::array<std::string_view, 11> kParts{"second", "minute", "hour",  "day",     "dow", "isodow",
                                                     "doy",    "week",   "month", "quarter", "year"};
@@ -128,8 +137,8 @@ Result<TermId> date_diff(const Invocation& call) {
   Constant width = TH_TRY(unit_at(call));
   const bool is_week = width.value == 7 * kDayUs;
   if (is_week) width.value = kDayUs;
-  const TermId first = TH_TRY(period_of(terms, width, TH_TRY(terms.time(call.args[1], call.name))));
-  const TermId last = TH_TRY(period_of(terms, width, TH_TRY(terms.time(call.args[2], call.name))));
+  const TermId first = TH_TRY(period_of(terms, width, TH_TRY(terms.local(call.args[1], call.name))));
+  const TermId last = TH_TRY(period_of(terms, width, TH_TRY(terms.local(call.args[2], call.name))));
   const TermId periods = TH_TRY(terms.arithmetic('-', last, first));
   return is_week ? whole(terms, periods, 7) : periods;
 }
@@ -150,22 +159,25 @@ Result<TermId> format(const Invocation& call) {
                                                        : "%B";
   TimeFormat read = TH_TRY(call.name == "to_char" ? read_to_char_format(pattern) : read_strftime_format(pattern));
   const TermId start =
-      TH_TRY(bucket(terms, {kInterval, read.unit_us}, TH_TRY(terms.time(call.args[0], call.name)), kTime));
+      TH_TRY(bucket(terms, {kInterval, read.unit_us}, TH_TRY(terms.local(call.args[0], call.name)), kTime));
   return terms.call(Function::format_time, {start}, call.name,
                     {.list = std::move(read.fields), .texts = std::move(read.texts)});
 }
 
-Result<TermId> now(const Invocation& call) { return call.terms.constant({kTime, call.now_us}); }
+Result<TermId> now(const Invocation& call) {
+  const TermId instant = TH_TRY(call.terms.constant({kTime, call.now_us}));
+  return call.name == "localtimestamp" ? call.terms.local(instant, call.name) : instant;
+}
 
 Result<TermId> today(const Invocation& call) { return date_of(call.terms, TH_TRY(now(call))); }
 
 template <Function Direction>
 Result<TermId> convert_zone(const Invocation& call) {
-  return in_zone(call.terms, Direction, call.args[0], call.args[1]);
+  return in_zone(call.terms, Direction, TH_TRY(zone_at(call.terms, call.args[0])), call.args[1]);
 }
 
 constexpr std::array kBuiltins{
-    Builtin{"now current_timestamp localtimestamp", 0, 0, now},
+    Builtin{"now current_timestamp localtimestamp transaction_timestamp statement_timestamp", 0, 0, now},
     Builtin{"current_date today", 0, 0, today},
     Builtin{"date", 1, 1, [](const Invocation& call) { return date_of(call.terms, call.args[0]); }},
     Builtin{"make_date", 3, 3, plain_call<Function::make_date>},
@@ -188,7 +200,7 @@ std::span<const Builtin> time_functions() { return kBuiltins; }
 
 Result<TermId> date_of(Terms& terms, TermId time) {
   time = TH_TRY(terms.reread(time, {Kind::date}));
-  return bucket(terms, {kInterval, kDayUs}, TH_TRY(terms.time(time, "a cast to a date")), {Kind::date});
+  return bucket(terms, {kInterval, kDayUs}, TH_TRY(terms.local(time, "a cast to a date")), {Kind::date});
 }
 
 }  // namespace th::query

@@ -5,15 +5,6 @@
 namespace th::query {
 namespace {
 
-// An integer that sorts the other way, and cannot overflow. A float's cell sorts as the float does, once its zero has
-// lost its sign.
-Result<TermId> reversed(Terms& terms, TermId id) {
-  if (terms.type(id).is_float())
-    id = TH_TRY(terms.arithmetic('+', TH_TRY(terms.convert(id, {Kind::real}, "ORDER BY")), TH_TRY(terms.integer(0))));
-  const TermId minus_one = TH_TRY(terms.integer(-1));
-  return terms.add({.op = Op::subtract, .args = {minus_one, id}});
-}
-
 // The highest comes first, and a null last.
 Result<TermId> score_of(Terms& terms, std::span<const SortTerm> sorts) {
   if (sorts.empty()) return terms.integer(0);
@@ -36,6 +27,14 @@ Result<std::vector<TermId>> keys_of(Terms& terms, std::span<const SortTerm> sort
 }
 
 }  // namespace
+
+// A float's cell sorts as the float does, once its zero has lost its sign.
+Result<TermId> reversed(Terms& terms, TermId id) {
+  if (terms.type(id).is_float())
+    id = TH_TRY(terms.arithmetic('+', TH_TRY(terms.convert(id, {Kind::real}, "ORDER BY")), TH_TRY(terms.integer(0))));
+  const TermId minus_one = TH_TRY(terms.integer(-1));
+  return terms.add({.op = Op::subtract, .args = {minus_one, id}});
+}
 
 Result<std::optional<abi::Ordering>> find_top_rows(Context& context, Scan& scan, RowPlan::ByPartition& by_partition) {
   if (!scan.is_limited()) return std::nullopt;

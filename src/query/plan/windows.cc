@@ -10,6 +10,18 @@ namespace {
 using Args = std::span<const TermId>;
 using Names = std::initializer_list<std::string_view>;
 
+Result<TermId> add_window(Context& context, const WindowTerm& window, Type type, bool nullable, int bits) {
+  for (const auto& [id, known] : context.windows) {
+    if (known == window) return id;
+  }
+  Term term{Op::input, type, nullable, window.partitions};
+  for (const SortTerm& sort : window.sorts) term.args.push_back(sort.term);
+  if (window.value) term.args.push_back(*window.value);
+  const TermId id = TH_TRY(context.add_input(std::move(term), {.owner = window.select, .bits = bits}));
+  context.windows.emplace(id, window);
+  return id;
+}
+
 // Makes SQL's window functions of the few that run.
 class WindowBinder final : public AggregatedRows {
  public:
@@ -19,6 +31,7 @@ class WindowBinder final : public AggregatedRows {
   Result<TermId> run(const Syntax& call) {
     TH_TRY(bind_over(*call.over));
     const std::vector<TermId> args = TH_TRY(binder_.bind_all(call.args, place_));
+    if (is_list_aggregate(call.name)) return unsupported("this aggregate as a window function");
     if (call.distinct) return unsupported("DISTINCT in a window function");
     if (is_aggregate(call.name)) return bind_aggregate(terms_, call, args, *this);
     if (call.filtered) return bad_sql("{} takes no FILTER", call.name);
@@ -38,9 +51,11 @@ class WindowBinder final : public AggregatedRows {
   Result<TermId> bind_key(const Syntax& value) { return storable(terms_, TH_TRY(binder_.bind(value, place_))); }
 
   Result<> bind_over(const Over& over) {
+    if (const std::optional<TermId> binding = binder_.binding()) window_.partitions.push_back(*binding);
     for (const Syntax& value : over.partitions) window_.partitions.push_back(TH_TRY(bind_key(value)));
     for (const auto& [value, descending, nulls_first] : over.sorts)
       window_.sorts.push_back({TH_TRY(bind_key(value)), descending, nulls_first});
+    for (const SortTerm& sort : window_.sorts) TH_TRY(check_order(terms_, sort.term));
     frame_.by_rows = over.by_rows;
     frame_.start = TH_TRY(bind_edge(over.start));
     frame_.end = TH_TRY(bind_edge(over.end));
@@ -135,15 +150,7 @@ class WindowBinder final : public AggregatedRows {
   Result<TermId> make(WindowPlan::Call call, std::optional<TermId> value, Type type, bool nullable, int bits) {
     window_.call = call;
     window_.value = value;
-    for (const auto& [id, window] : context_.windows) {
-      if (window == window_) return id;
-    }
-    Term term{Op::input, type, nullable, window_.partitions};
-    for (const SortTerm& sort : window_.sorts) term.args.push_back(sort.term);
-    if (value) term.args.push_back(*value);
-    const TermId id = TH_TRY(context_.add_input(std::move(term), {.owner = window_.select, .bits = bits}));
-    context_.windows.emplace(id, window_);
-    return id;
+    return add_window(context_, window_, type, nullable, bits);
   }
 
   Context& context_;
@@ -158,6 +165,36 @@ class WindowBinder final : public AggregatedRows {
 
 Result<TermId> bind_window(Context& context, ExpressionBinder& binder, const Syntax& call, Place place, Owner select) {
   return WindowBinder(context, binder, place, select).run(call);
+}
+
+Result<TermId> row_number_term(Context& context, Owner select, std::vector<TermId> partitions,
+                               std::vector<SortTerm> sorts) {
+  return add_window(context, {select, std::move(partitions), std::move(sorts)}, Type(), /*nullable=*/false,
+                    bits_of(Fold::count, 0));
+}
+
+std::vector<TermId> windows_of(const Context& context, const Block& block) {
+  std::vector<TermId> windows;
+  context.walk(block.last_terms(), [&](TermId id) {
+    const auto window = context.windows.find(id);
+    if (window != context.windows.end() && window->second.host == 0) windows.push_back(id);
+    return true;
+  });
+  return windows;
+}
+
+// A float's partition is not quite its value.
+bool keeps_partitions_whole(const Context& context, const Block& block, TermId condition) {
+  const std::vector<TermId> windows = windows_of(context, block);
+  bool keeps = true;
+  context.walk({&condition, 1}, [&](TermId id) {
+    const Term& term = context.terms[id];
+    const auto has_it = [&](TermId window) { return contains(context.windows.at(window).partitions, id); };
+    if (!term.type.is_float() && std::ranges::all_of(windows, has_it)) return false;
+    keeps &= term.op != Op::input && term.op != Op::aggregate;
+    return keeps;
+  });
+  return keeps;
 }
 
 void move_windows_to_hosts(Context& context, Block& block, Owner select) {
@@ -181,7 +218,7 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
     context.windows.at(id).host = source.owner;
   }
   source.has_windows = true;
-  source.before = std::exchange(block.where, {});
+  source.before = std::exchange(block.where, std::exchange(block.qualify, {}));
   block.has_windows = false;
 }
 

@@ -23,6 +23,7 @@ const std::map<std::string, std::string>& default_settings() {
                                              {"bytea_output", "hex"},
                                              {"client_encoding", "UTF8"},
                                              {"client_min_messages", "notice"},
+                                             {"default_table_access_method", "heap"},
                                              {"default_transaction_isolation", "read committed"},
                                              {"default_transaction_read_only", "on"},
                                              {"extra_float_digits", "1"},

@@ -4,6 +4,7 @@
 
 #include "ingest/formats/cell_text.h"
 #include "ingest/formats/timestamps.h"
+#include "query/run/arrays.h"
 #include "query/run/time_text.h"
 
 namespace th::query {
@@ -11,23 +12,36 @@ namespace {
 
 void append_text(std::string& out, std::string_view text) { append_json(out, {.type = ColumnType::string}, text); }
 
-void append_value(std::string& out, const Values& column, Row row) {
-  const Type type = column.type;
-  const Int128 value = column.cells[row];
+void append_cell(std::string& out, Int128 value, Type type) {
   const auto narrow = static_cast<std::int64_t>(value);
-  if (column.flags[row] != 0) return void(out += "null");
   if (type.kind == Kind::exact) return append_decimal(out, value, type.scale);
-  if (type.kind == Kind::text) return append_text(out, column.text_at(row));
   if (type.kind == Kind::boolean) return append_json(out, {.type = ColumnType::boolean}, narrow);
-  if (type.kind == Kind::time) return append_json(out, {.type = ColumnType::timestamp}, narrow);
   if (type.is_float())
     return append_json(out, {.type = ColumnType::float64}, std::isfinite(real_of(value)) ? real_of(value) : Value());
   if (type.kind == Kind::interval) {
     append_interval(out += '"', value);
     return void(out += '"');
   }
+  if (type.kind != Kind::date) return append_json(out, {.type = ColumnType::timestamp}, narrow);
   const std::string time = format_timestamp(narrow);
   append_text(out, std::string_view(time).substr(0, time.find('T')));
+}
+
+void append_elements(std::string& out, std::string_view array, Type type) {
+  out += '[';
+  for (std::string_view before; const std::optional<std::string>& text : read_elements(array).value_or(Elements())) {
+    out += std::exchange(before, ",");
+    const std::optional<Int128> cell = text && type != kText ? read_cell(*text, type) : std::nullopt;
+    cell ? append_cell(out, *cell, type) : text&& type == kText ? append_text(out, *text) : void(out += "null");
+  }
+  out += ']';
+}
+
+void append_value(std::string& out, const Values& column, Row row) {
+  if (column.flags[row] != 0) return void(out += "null");
+  if (is_array(column.type)) return append_elements(out, column.text_at(row), element_of(column.type));
+  column.type.kind == Kind::text ? append_text(out, column.text_at(row))
+                                 : append_cell(out, column.cells[row], column.type);
 }
 
 // As JSON strings.
@@ -51,6 +65,7 @@ std::vector<std::string> distinct_names(std::span<const Heading> headings) {
 std::string Heading::type_name() const {
   constexpr std::array kNames{"int32",  "int64",     "decimal", "float64", "bool",
                               "string", "timestamp", "date",    "interval"};
+  if (!array_type.empty()) return array_type;
   return sort == Sort::decimal ? fmt::format("decimal({},{})", precision, scale) : kNames.at(std::to_underlying(sort));
 }
 

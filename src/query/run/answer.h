@@ -15,6 +15,7 @@ struct Heading {
   std::uint8_t scale = 0;
   // PostgreSQL's type. An array is a string in PostgreSQL's form, and a `timestamp` is what a local clock shows.
   Oid oid = oid::kText;
+  std::string array_type;  // As type_name() spells it, if it is an array.
 
   // As a schema spells it.
   std::string type_name() const;

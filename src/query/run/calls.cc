@@ -6,12 +6,12 @@
 #include <xxhash.h>
 
 #include "ingest/formats/bad_input.h"
-#include "ingest/formats/cell_text.h"
+#include "query/run/arrays.h"
 #include "query/run/buckets.h"
 #include "query/run/calendar.h"
-#include "query/run/constant.h"
 #include "query/run/folds.h"
 #include "query/run/strings.h"
+#include "query/run/structured_calls.h"
 #include "query/run/time_text.h"
 #include "query/sql/refusal.h"
 
@@ -21,7 +21,7 @@ namespace {
 using enum Function;
 
 // In the order of Function.
-constexpr std::array<std::string_view, std::to_underlying(repeat) + 1> kSignatures{
+constexpr std::array<std::string_view, std::to_underlying(to_float4) + 1> kSignatures{
     // Of times.
     "tt", "tt", "tit", "iiid", "ts",
     // Of any type.
@@ -30,7 +30,10 @@ constexpr std::array<std::string_view, std::to_underlying(repeat) + 1> kSignatur
     "ssif", "ff", "fi", "ff", "ff", "ff", "ff", "ff", "ff", "fff",
     // Of strings.
     "si", "si", "ssi", "ssb", "ssb", "sb", "ss", "ss", "ss", "ss", "ss", "sss", "siis", "sis", "sis", "sss", "sss",
-    "ssis", "ssss", "siss", "siss", "sis"};
+    "ssis", "ssss", "siss", "siss", "sis",
+    // Structured.
+    "aa", "*s", "aa", "ai", "aib", "ais", "*ai", "ass", "aaa", "ssa", "ia", "ai", "ii", "*s", "ss", "sa", "*a", "iii",
+    "iii", "ff"};
 
 // Bounds the time that one byte of a string takes.
 constexpr int kMostExpressionSteps = 1000;
@@ -46,6 +49,7 @@ std::unique_ptr<const re2::RE2> compile(const std::string& expression) {
 
 bool is_of_letter(Type type, char letter) {
   if (letter == 't') return type.is_time();
+  if (letter == 'a') return type.kind == Kind::text;
   if (letter == '*' || letter == 'n') return letter == '*' || type.kind != Kind::text;
   return type == type_of_letter(letter);
 }
@@ -61,28 +65,11 @@ std::optional<Int128> date_of(std::int64_t year, std::int64_t month, std::int64_
   return Int128{date - absl::CivilDay(1970)} * kDayUs;
 }
 
-void append_float(std::string& out, double number) {
-  const std::size_t start = out.size();
-  fmt::format_to(std::back_inserter(out), "{}", number);
-  if (out.find_first_of(".en", start) == std::string::npos) out += ".0";
-}
-
-void append_as_text(std::string& out, Int128 cell, Type type) {
-  if (type.is_float()) return append_float(out, real_of(cell));
-  if (type.kind == Kind::date) return append_date(out, static_cast<std::int64_t>(cell));
-  if (type.kind == Kind::time) return append_date_and_time(out, static_cast<std::int64_t>(cell));
-  if (type.kind == Kind::interval) return append_interval(out, cell);
-  if (type.kind == Kind::boolean) return void(out += cell != 0 ? "true" : "false");
-  append_decimal(out, cell, type.scale);
-}
-
-std::optional<Int128> read_text(std::string_view text, Type type) {
-  const Result<Constant> read = read_as({{Kind::text}, 0, std::string(trimmed(text))}, type.kind);
-  if (!read || read->type.kind != type.kind || read->months != 0) return std::nullopt;
-  const Int128 value = read->value.value_or(0);
-  const Int128 unit = power_of_ten(std::abs(read->type.scale - type.scale));
-  if (read->type.scale > type.scale) return (value + (value < 0 ? -unit : unit) / 2) / unit;
-  return std::max(value, -value) < kUnbounded / unit ? std::optional(value * unit) : std::nullopt;
+void append_offset(std::string& out, std::int64_t offset_s) {
+  const std::int64_t length_s = std::abs(offset_s);
+  fmt::format_to(std::back_inserter(out), "{}{:02}", offset_s < 0 ? '-' : '+', length_s / 3600);
+  if (length_s % 3600 != 0) fmt::format_to(std::back_inserter(out), ":{:02}", length_s / 60 % 60);
+  if (length_s % 60 != 0) fmt::format_to(std::back_inserter(out), ":{:02}", length_s % 60);
 }
 
 std::int64_t hash_of(const Call::Argument& value, Type type, Int128 seed) {
@@ -181,6 +168,7 @@ bool is_sound_call(const Term& term, std::span<const Type> args) {
   if (!std::ranges::equal(args, letters.substr(0, letters.size() - 1), is_of_letter) ||
       !is_of_letter(term.type, letters.back()) || term.type.kind == Kind::quotient)
     return false;
+  if (function == label || function == key_of_label) return term.list.size() == term.texts.size();
   if (function == format_time) return is_sound_format(term.list, term.texts);
   return !has_expression(function) || (term.texts.size() == 2 && check_expression(term));
 }
@@ -199,12 +187,14 @@ Call::Call(const Term& term, Type first)
     : term_(term),
       function_(static_cast<Function>(term.low.low)),
       first_(first),
-      zone_(term.list, function_ == to_local ? ZoneConverter::From::utc : ZoneConverter::From::local),
+      zone_(term.list, function_ == from_local ? ZoneConverter::From::local : ZoneConverter::From::utc),
+      structured_(function_ >= relabel ? std::make_unique<StructuredCall>(term, first) : nullptr),
       expression_(has_expression(function_) ? compile(term.texts[0]) : nullptr) {}
 
 Call::~Call() = default;
 
 std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) {
+  if (structured_) return (*structured_)(args, out);
   if (function_ < to_text) return of_times(args, out);
   if (function_ < variance) return of_any(args, out);
   if (function_ < length) return of_floats(args);
@@ -215,6 +205,7 @@ std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) 
 
 std::uint64_t Call::cost(const Arguments& args) const {
   constexpr std::uint64_t kUnitsOfACall = 20;
+  if (structured_) return kUnitsOfACall * (4 + args[0].text.size() + args[1].text.size());
   const std::uint64_t of_a_byte = expression_ ? expression_->ProgramSize() : args[1].text.size() + 1;
   return kUnitsOfACall * (1 + term_.texts.size()) + args[0].text.size() * of_a_byte;
 }
@@ -228,9 +219,9 @@ std::optional<Int128> Call::of_times(const Arguments& args, std::string& out) {
   return 0;
 }
 
-std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) const {
+std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) {
   const Int128 cell = comparable(args[0].cell, first_);
-  if (function_ == from_text) return read_text(args[0].text, term_.type);
+  if (function_ == from_text) return read_cell(args[0].text, term_.type);
   if (function_ == whole_quotient) return args[1].cell != 0 ? std::optional(cell / args[1].cell) : std::nullopt;
   if (function_ == hash) return hash_of(args[0], first_, args[1].cell);
   if (function_ == bucket) {
@@ -238,8 +229,10 @@ std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) cons
     const Buckets buckets(term_.list, first_);
     return buckets.of(static_cast<std::int64_t>(args[1].cell), static_cast<std::int64_t>(cell)).least;
   }
-  append_as_text(out, cell, first_);
-  if (term_.high.low == 1) out += "+00";
+  const bool is_instant = term_.high.low == 1;
+  const Int128 local = is_instant ? zone_(static_cast<std::int64_t>(cell)) : cell;
+  append_as_text(out, local, first_);
+  if (is_instant) append_offset(out, static_cast<std::int64_t>((local - cell) / kSecondUs));
   return 0;
 }
 

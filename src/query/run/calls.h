@@ -21,7 +21,7 @@ enum class Function : std::uint8_t {
   make_date,
   format_time,  // By the TimeFormat in `list` and `texts`.
   // Of any type.
-  to_text,         // With `high` 1, a time ends with +00.
+  to_text,         // With `high` 1, a time ends with its offset, by the Transitions in `list` if there are any.
   from_text,       // To the term's type.
   whole_quotient,  // Of two cells, towards zero.
   hash,            // Of a cell, with a seed.
@@ -60,12 +60,33 @@ enum class Function : std::uint8_t {
   lpad,
   rpad,
   repeat,
+  // The rest are in structured_calls.h. Places in arrays count from 1.
+  relabel,     // The same text as the term's type.
+  to_element,  // As an array has it.
+  to_array,    // With its elements cast.
+  array_size,
+  has_element,  // One that is not null.
+  element,
+  find_element,  // Its place, or else 0, or -1 if the array has a null.
+  join_elements,
+  concat_arrays,
+  split_to_array,
+  label,         // The one of `texts` whose key in `list` this is. Those ascend.
+  key_of_label,  //
+  look_up,       // `list` has ascending keys, and then a value for each. Any other key has the least of 64 bits.
+  sort_key,      // Without a space or a tilde. It sorts as the value does, or with `high` 1 the other way.
+  quote_ident,
+  parse_ident,
+  to_json,
+  bit_and,
+  bit_or,
+  to_float4,
 };
 
 // A letter for each argument, and last one for the result: `s` is a string, `i` an integer, `f` a float, `b` a boolean,
-// `t` a time, `d` a date, `*` any type, and `n` any but a string.
+// `t` a time, `d` a date, `*` any type, `n` any but a string, and `a` a text that stands for anything.
 std::string_view signature_of(Function function);
-// Nothing for the last two.
+// Nothing for the last three.
 std::optional<Type> type_of_letter(char letter);
 
 inline bool is_call(const Term& term, Function function) {
@@ -76,6 +97,8 @@ inline bool is_call(const Term& term, Function function) {
 bool is_sound_call(const Term& term, std::span<const Type> args);
 // Names what is wrong with the regular expression of a call, if it has one.
 Result<> check_expression(const Term& term);
+
+class StructuredCall;
 
 // Computes one Op::call, a value at a time. One thread.
 class Call {
@@ -97,7 +120,7 @@ class Call {
 
  private:
   std::optional<Int128> of_times(const Arguments& args, std::string& out);
-  std::optional<Int128> of_any(const Arguments& args, std::string& out) const;
+  std::optional<Int128> of_any(const Arguments& args, std::string& out);
   std::optional<Int128> of_floats(const Arguments& args) const;
   Int128 measure(std::string_view text, std::string_view other) const;
   bool append_matched(std::string& out, std::string_view text) const;
@@ -106,6 +129,7 @@ class Call {
   const Function function_;
   const Type first_;
   ZoneConverter zone_;
+  std::unique_ptr<StructuredCall> structured_;
   std::unique_ptr<const re2::RE2> expression_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/timestamps.h"
+#include "query/run/arrays.h"
 #include "query/run/calendar.h"
 #include "query/sql/refusal.h"
 
@@ -39,9 +40,13 @@ Result<Constant> read_number(std::string_view text) {
   return read_real(text);
 }
 
-Result<Constant> read_time(std::string_view text, Kind kind) {
+Result<Constant> read_time(std::string_view text, Kind kind, absl::TimeZone zone) {
+  const ReadOptions options{.timezone = kind == Kind::time ? zone : absl::UTCTimeZone()};
+  std::string_view written = trimmed(text);
+  if (kind == Kind::local_time)
+    written.remove_suffix(find_time_parts(written, options).value_or(TimeParts()).offset.size());
   const auto parse = kind == Kind::date ? parse_written_date : parse_timestamp;
-  const Result<std::int64_t> time_us = parse(trimmed(text), {.timezone = absl::UTCTimeZone()});
+  const Result<std::int64_t> time_us = parse(trimmed(written), options);
   if (time_us) return Constant{{kind}, *time_us};
   return bad_sql(
       "{} is not a time such as '2026-01-31' or '2026-01-31T12:00:00Z', with up to six digits after the point",
@@ -101,8 +106,10 @@ Result<Constant> read_interval(const std::string& text) {
 }  // namespace
 
 std::string_view name_of(Type type) {
-  constexpr std::array kNames{"a decimal", "a float",     "a boolean", "a string",  "a time",
-                              "a date",    "an interval", "NULL",      "a quotient"};
+  constexpr std::array kNames{"a decimal", "a float",     "a boolean", "a string",   "a time",
+                              "a date",    "an interval", "NULL",      "a quotient", "a local time"};
+  if (is_array(type)) return element_of(type) == kText ? "an array of strings" : "an array";
+  if (type.kind == Kind::text && type != kText) return is_object_name(type) ? "the name of an object" : "a record";
   return type == Type() ? "an integer" : kNames.at(std::to_underlying(type.kind));
 }
 
@@ -113,17 +120,15 @@ Result<Constant> constant_of(const Literal& literal) {
 }
 
 Type type_for_quoted(Type one, Type other) {
-  const bool yields =
-      one == Type{Kind::text} || one.kind == Kind::unknown || (one.kind == Kind::date && other.is_time());
+  const bool yields = one == kText || one.kind == Kind::unknown || (one.kind == Kind::date && other.is_time());
   return yields ? other : one;
 }
 
-Result<Constant> read_as(Constant constant, Kind kind) {
-  if (constant.type.kind != Kind::text || !constant.value || kind == Kind::text || kind == Kind::unknown)
-    return constant;
+Result<Constant> read_as(Constant constant, Kind kind, absl::TimeZone zone) {
+  if (constant.type != kText || !constant.value || kind == Kind::text || kind == Kind::unknown) return constant;
   if (kind == Kind::real) return read_real(constant.text);
   if (Type{kind}.is_number()) return read_number(constant.text);
-  if (Type{kind}.is_time()) return read_time(constant.text, kind);
+  if (Type{kind}.is_time()) return read_time(constant.text, kind, zone);
   if (kind == Kind::interval) return read_interval(constant.text);
   bool truth = false;
   if (!absl::SimpleAtob(constant.text, &truth)) return bad_sql("{} is not true or false", quoted_text(constant.text));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include "query/run/term.h"
 #include "query/sql/literals.h"
 
@@ -18,8 +20,9 @@ std::string_view name_of(Type type);
 // A number is exact unless it has an exponent or too many digits.
 Result<Constant> constant_of(const Literal& literal);
 // A text stands for the kind of value that its place wants, as '2026-01-31' does beside a time. Any other constant
-// stays as it is. A time without an offset is in UTC. A date is the one that is written, whatever follows it.
-Result<Constant> read_as(Constant constant, Kind kind);
+// stays as it is. An instant without an offset is in `zone`. A date or a local time is the one that is written,
+// whatever follows it.
+Result<Constant> read_as(Constant constant, Kind kind, absl::TimeZone zone = absl::UTCTimeZone());
 // What a text is read as if it stands beside values of both types.
 Type type_for_quoted(Type one, Type other);
 

@@ -331,7 +331,7 @@ std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows) {
 bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {
   for (std::size_t at = 0; const Term& term : terms) {
     const bool has_args = term.op == Op::call ? term.args.size() <= 3 : term.args.size() == arity_of(term.op);
-    if (!has_args || term.type.scale > kMostDigits) return false;
+    if (!has_args || (term.type.kind != Kind::text && term.type.scale > kMostDigits)) return false;
     std::array<Type, 3> args;
     for (std::size_t place = 0; place < term.args.size(); ++place) {
       if (term.args[place] >= at) return false;

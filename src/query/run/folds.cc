@@ -2,6 +2,8 @@
 
 #include <cstring>
 
+#include "query/run/arrays.h"
+
 namespace th::query {
 namespace {
 
@@ -84,10 +86,11 @@ class Folder {
   // There are rows.
   Int128 one_of(Fold fold, Pick pick, std::span<const Row> rows) const {
     const auto less = [this](Row a, Row b) { return compare_cells(values_, a, values_, b) < 0; };
-    if (fold != Fold::percentile)
+    if (fold <= Fold::max)
       return values_.cells[fold == Fold::min ? std::ranges::min(rows, less) : std::ranges::max(rows, less)];
     std::vector<Row> sorted(rows.begin(), rows.end());
     if (!std::ranges::is_sorted(sorted, less)) std::ranges::sort(sorted, less);
+    if (fold == Fold::mode) return most_frequent(sorted);
     Int128 rank = pick.rank_among(total(Fold::count, rows).value_or(0));
     const auto found = std::ranges::find_if(sorted, [&](Row row) { return (rank -= weight_of(row)) < 0; });
     return values_.cells[found != sorted.end() ? *found : sorted.back()];
@@ -105,8 +108,20 @@ class Folder {
     return {};
   }
 
- private:
   Int128 weight_of(Row row) const { return weights_ != nullptr ? weights_->cells[row] : 1; }
+
+ private:
+  Int128 most_frequent(std::span<const Row> sorted) const {
+    Row best = sorted[0];
+    Int128 most = 0;
+    Int128 run = 0;
+    for (Row last = best; const Row row : sorted) {
+      run = weight_of(row) + (compare_cells(values_, row, values_, std::exchange(last, row)) == 0 ? run : 0);
+      if (run > most) best = row;
+      most = std::max(most, run);
+    }
+    return values_.cells[best];
+  }
 
   const Values& values_;
   const Values* weights_;
@@ -118,7 +133,7 @@ Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grou
   TH_TRY(check_values(values));
   if (weights != nullptr) TH_TRY(check_values(*weights));
   TH_TRY(work.hold((grouped.group_of.size() + grouped.groups) * sizeof(Row)));
-  const bool picks = fold == Fold::min || fold == Fold::max || fold == Fold::percentile;
+  const bool picks = fold == Fold::min || fold == Fold::max || fold >= Fold::percentile;
   const bool adds_reals = !picks && fold != Fold::count && values.type.kind != Kind::exact;
   const Type type = fold == Fold::count           ? Type()
                     : fold == Fold::unrounded_sum ? Type{Kind::text}
@@ -139,6 +154,32 @@ Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grou
   Values column = std::move(folded).finish();
   if (picks) column.texts = values.texts;
   return column;
+}
+
+Result<Values> fold_into_lists(Type type, std::string_view separator, const Values& values, const Values* weights,
+                               Grouped grouped, Work& work) {
+  TH_TRY(check_values(values));
+  if (weights != nullptr) TH_TRY(check_values(*weights));
+  TH_TRY(work.hold(2 * (grouped.group_of.size() + grouped.groups) * sizeof(Row)));
+  ColumnBuilder lists = TH_TRY(ColumnBuilder::make(type, grouped.groups, work));
+  const Members members(values, grouped);
+  const Folder folder(values, weights);
+  const auto key_of = [&](Row row) { return values.text_at(row).substr(0, values.text_at(row).find(' ')); };
+  for (Row group = 0; group < grouped.groups; ++group) {
+    std::vector<Row> rows(members.of(group).begin(), members.of(group).end());
+    TH_TRY(work.spend(rows.size() * std::bit_width(rows.size())));
+    std::ranges::stable_sort(rows, {}, key_of);
+    std::string list = is_array(type) ? "{" : "";
+    for (std::string_view before; const Row row : rows) {
+      const std::string_view item = values.text_at(row).substr(key_of(row).size() + 1);
+      for (Int128 copy = 0; copy < folder.weight_of(row); ++copy) {
+        TH_TRY(work.hold(2 * (before.size() + item.size()) + 1));
+        list.append(std::exchange(before, separator)) += item;
+      }
+    }
+    rows.empty() ? lists.append(0, kNull) : TH_TRY(lists.append_text(is_array(type) ? list + '}' : list));
+  }
+  return std::move(lists).finish();
 }
 
 std::optional<double> variance_of(std::string_view sum, std::string_view squares, Int128 count, bool of_sample) {

@@ -17,6 +17,9 @@ struct Grouped {
 // zero. A sum of texts is a float: it adds up what spell_real_sum() has made.
 Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grouped grouped, Work& work,
                     Pick pick = {});
+// The same for Fold::list, which is an array or a string. A group without values has null.
+Result<Values> fold_into_lists(Type type, std::string_view separator, const Values& values, const Values* weights,
+                               Grouped grouped, Work& work);
 
 // A sum of floats that is not yet rounded, as bytes.
 std::string spell_real_sum(const abi::RealSum::Limbs& limbs);

@@ -29,12 +29,16 @@ Result<Values> aggregate(const GroupPlan& plan, const GroupPlan::Aggregate& want
                          Grouped grouped, Work& work) {
   const Values& values = input[wanted.column];
   const Values* const weights = wanted.weights ? &input[*wanted.weights] : nullptr;
-  if (!wanted.distinct) return fold(wanted.fold, values, weights, grouped, work, wanted.pick);
+  const auto of = [&](const Values* counts, Grouped members) {
+    return wanted.fold == Fold::list ? fold_into_lists(wanted.type, wanted.separator, values, counts, members, work)
+                                     : fold(wanted.fold, values, counts, members, work, wanted.pick);
+  };
+  if (!wanted.distinct) return of(weights, grouped);
   std::vector<std::uint32_t> keys = plan.keys;
   keys.push_back(wanted.column);
   std::vector<Row> group_of(input.rows, kNoRow);
   for (const Row row : TH_TRY(find_groups(input, keys, work)).first_rows) group_of[row] = grouped.group_of[row];
-  return fold(wanted.fold, values, nullptr, {group_of, grouped.groups}, work);
+  return of(nullptr, {group_of, grouped.groups});
 }
 
 }  // namespace
@@ -46,7 +50,7 @@ Result<Relation> group(const GroupPlan& plan, const Relation& input, Work& work)
   for (const GroupPlan::Aggregate& wanted : plan.aggregates) {
     const std::uint64_t held_bytes = work.held_bytes();
     output.add(TH_TRY(aggregate(plan, wanted, input, {groups.group_of, output.rows}, work)));
-    work.hold_only(held_bytes + output.rows * Values::kCellBytes);
+    if (wanted.fold != Fold::list) work.hold_only(held_bytes + output.rows * Values::kCellBytes);
   }
   return gather(output, TH_TRY(sorted_rows(output, first_columns(plan.keys.size()), work)), work);
 }

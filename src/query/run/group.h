@@ -13,6 +13,8 @@ struct GroupPlan {
     bool distinct = false;
     std::optional<std::uint32_t> weights;
     Pick pick;
+    std::string separator;  // Of a list, as is the next.
+    Type type;
   };
 
   std::vector<std::uint32_t> keys;

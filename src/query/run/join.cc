@@ -37,6 +37,7 @@ class JoinTable::Probe {
     }
     TH_TRY(test_waiting());
     pass_over_to(left_.rows);
+    if (plan_.kind == JoinKind::full) add_rest_of_right();
     Relation output = TH_TRY(gather(left_, matches_.left, work_));
     std::ranges::move(TH_TRY(gather(right_, matches_.right, work_)).columns, std::back_inserter(output.columns));
     return output;
@@ -81,6 +82,16 @@ class JoinTable::Probe {
 
   void pass_over_to(Row row) {
     for (; plan_.kind != JoinKind::inner && unmatched_ < row; ++unmatched_) matches_.add(unmatched_, kNoRow);
+  }
+
+  void add_rest_of_right() {
+    std::vector<bool> is_matched(right_.rows);
+    for (const Row match : matches_.right) {
+      if (match != kNoRow) is_matched[match] = true;
+    }
+    for (Row row = 0; row < right_.rows; ++row) {
+      if (!is_matched[row]) matches_.add(kNoRow, row);
+    }
   }
 
   const JoinTable& table_;

@@ -21,6 +21,8 @@ enum class Fold : std::uint8_t {
   // Only on the coordinator.
   unrounded_sum,  // Of floats, as spell_real_sum() gives it.
   percentile,     // The value that a Pick names.
+  mode,           // The least of the most frequent values.
+  list,  // Of texts that start with a sort key and a space: what follows, in that order and else in that of the rows.
 };
 
 // One of a group's values, by its place in their order.
@@ -106,6 +108,7 @@ enum class JoinKind : std::uint8_t {
   left,
   first,  // A left join with only the first match of each row.
   sole,   // A left join in which a second match is an error.
+  full,   // Only on the coordinator. The rows of the right that have no match come last.
 };
 
 // Gives the columns of the left and then of the right, in the order of the left's rows and then of the right's.

@@ -20,9 +20,10 @@ struct StagePlan {
   RowPlan rows;
   abi::Plan plan;  // What a handler would return. Its arguments are `rows`.
   std::vector<Aggregate> aggregates;
-  bool lists_rows = false;  // Each group stands for rows that are equal.
-  bool is_joined = false;   // The coordinator joins its groups to other rows.
-  bool may_prune = false;   // Remedies::prunes would make it send less.
+  bool lists_rows = false;    // Each group stands for rows that are equal.
+  bool is_joined = false;     // The coordinator joins its groups to other rows.
+  bool is_looked_up = false;  // Remedies::narrows_lookups would make it send less.
+  bool may_prune = false;     // Remedies::prunes would make it send less.
 };
 
 // The partial has the tallies of describe(stage.rows), or is empty if no row was read.

@@ -23,15 +23,16 @@ enum class Kind : std::uint8_t {
   // Of exact numbers, or computed from such quotients and exact numbers. It is the nearest `real`, beside which the
   // evaluator keeps the exact value. No plan has it before level 3.
   quotient,
+  local_time,  // What a clock shows in the session's zone. In UTC that is a `time`.
 };
 
 struct Type {
   Kind kind = Kind::exact;
-  std::uint8_t scale = 0;
+  std::uint8_t scale = 0;  // For that of a text, see arrays.h.
 
   bool is_float() const { return kind == Kind::real || kind == Kind::quotient; }
   bool is_number() const { return kind == Kind::exact || is_float(); }
-  bool is_time() const { return kind == Kind::time || kind == Kind::date; }
+  bool is_time() const { return kind == Kind::time || kind == Kind::date || kind == Kind::local_time; }
   bool operator==(const Type&) const = default;
 };
 

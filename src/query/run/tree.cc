@@ -37,12 +37,18 @@ struct Operator {
     TH_TRY(check_values(times));
     std::vector<Row> rows;
     for (Row row = 0; row < inputs[0].rows; ++row) {
-      const auto count = static_cast<Row>(std::min<Int128>({times.cells[row], plan.most, kNoRow}));
+      const auto count = static_cast<Row>(std::clamp<Int128>(times.cells[row], 0, std::min<Int128>(plan.most, kNoRow)));
       TH_TRY(work.hold(2 * sizeof(Row) * count));
       rows.insert(rows.end(), count, row);
     }
-    if (rows.size() == inputs[0].rows && std::ranges::adjacent_find(rows) == rows.end()) return inputs[0];
-    return gather(inputs[0], rows, work);
+    const bool is_same = rows.size() == inputs[0].rows && std::ranges::adjacent_find(rows) == rows.end();
+    Relation output = is_same ? inputs[0] : TH_TRY(gather(inputs[0], rows, work));
+    if (!plan.numbers) return output;
+    Values numbers = TH_TRY(work.new_column(Type(), rows.size()));
+    for (std::size_t at = 0; at < rows.size(); ++at)
+      numbers.append(at != 0 && rows[at] == rows[at - 1] ? numbers.cells.back() + 1 : 1);
+    output.add(std::move(numbers));
+    return output;
   }
 
   Result<Relation> operator()(const AppendPlan& /*plan*/) const {

@@ -21,6 +21,7 @@ struct SortPlan {
 struct RepeatPlan {
   std::uint32_t column = 0;
   std::uint64_t most = UINT64_MAX;
+  bool numbers = false;  // It adds a column that numbers the copies of a row from 1.
 };
 
 // The rows of all its inputs, whose columns have the same types.

@@ -37,15 +37,19 @@ std::int64_t in_model_year(std::int64_t time_s) {
 
 }  // namespace
 
-Result<Transitions> transitions_of(const std::string& zone) {
-  const std::optional<absl::TimeZone> rules =
-      absl::EqualsIgnoreCase(zone, "UTC") ? absl::UTCTimeZone() : find_system_zone(zone);
-  if (!rules) return bad_sql("{} is not the name of a time zone, such as 'America/New_York'", quoted_text(zone));
+Result<absl::TimeZone> find_zone(const std::string& name) {
+  const std::optional<absl::TimeZone> zone =
+      absl::EqualsIgnoreCase(name, "UTC") ? absl::UTCTimeZone() : find_system_zone(name);
+  if (!zone) return bad_sql("{} is not the name of a time zone, such as 'America/New_York'", quoted_text(name));
+  return *zone;
+}
+
+Transitions transitions_of(absl::TimeZone zone) {
   absl::Time time = absl::FromUnixSeconds(kBeforeAllS);
-  Transitions transitions{item_of(kBeforeAllS, rules->At(time).offset)};
-  for (absl::TimeZone::CivilTransition next; rules->NextTransition(time, &next) && next.to.year() < kEndYear;) {
-    time = rules->At(next.to).trans;
-    transitions.push_back(item_of(absl::ToUnixSeconds(time), rules->At(time).offset));
+  Transitions transitions{item_of(kBeforeAllS, zone.At(time).offset)};
+  for (absl::TimeZone::CivilTransition next; zone.NextTransition(time, &next) && next.to.year() < kEndYear;) {
+    time = zone.At(next.to).trans;
+    transitions.push_back(item_of(absl::ToUnixSeconds(time), zone.At(time).offset));
   }
   return transitions;
 }

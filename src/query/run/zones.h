@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/time/time.h>
+
 #include <span>
 
 #include "query/run/term.h"
@@ -11,7 +13,8 @@ namespace th::query {
 using Transitions = std::vector<std::int64_t>;
 
 // From this machine's tzdata.
-Result<Transitions> transitions_of(const std::string& zone);
+Result<absl::TimeZone> find_zone(const std::string& name);
+Transitions transitions_of(absl::TimeZone zone);
 
 // Converts times in one direction. Those near the last one take no search. Safe on any list.
 class ZoneConverter {

@@ -4,12 +4,14 @@
 
 #include <map>
 
+#include "base/contains.h"
 #include "query/sql/refusal.h"
 
 namespace th::query::parse_tree {
 namespace {
 
 using Kind = Syntax::Kind;
+using Names = std::initializer_list<std::string_view>;
 
 Syntax negated_if(bool negated, Syntax inner) {
   if (!negated) return inner;
@@ -29,7 +31,8 @@ Syntax with_escape(Syntax like) {
 }
 
 Result<Syntax> read_column(std::span<const Tree> parts) {
-  if (parts.size() == 3 && TH_TRY(text_of(parts.front())) == "public") parts = parts.subspan(1);
+  if (parts.size() == 3 && contains(Names{"public", "pg_catalog", "information_schema"}, TH_TRY(text_of(parts[0]))))
+    parts = parts.subspan(1);
   if (parts.size() > 2) return unsupported("a schema before a column");
   Syntax column{Kind::star};
   if (!parts.back().contains("A_Star")) column = {Kind::column, TH_TRY(text_of(parts.back()))};
@@ -43,6 +46,27 @@ Result<Syntax> read_word(const Tree& node) {
   if (node.contains("sval")) return Syntax{Kind::word, node.at("sval").value("sval", "")};
   if (!node.contains("boolval")) return unsupported("a number that is only implied");
   return Syntax{Kind::word, node.at("boolval").value("boolval", false) ? "true" : "false"};
+}
+
+// As rows compare: by the first values that differ.
+Syntax compare_rows(const std::string& sign, std::span<const Syntax> one, std::span<const Syntax> other) {
+  const auto test = [&](std::string how, std::size_t at) {
+    return Syntax{Kind::sign, std::move(how), {one[at], other[at]}};
+  };
+  if (sign == "=" || sign == "<>" || one.size() == 1) {
+    Syntax each{sign == "<>" ? Kind::any : Kind::all};
+    for (std::size_t at = 0; at < one.size(); ++at) each.args.push_back(test(sign, at));
+    return each;
+  }
+  const Syntax later{Kind::all, "", {test("=", 0), compare_rows(sign, one.subspan(1), other.subspan(1))}};
+  return {Kind::any, "", {test(sign.substr(0, 1), 0), later}};
+}
+
+// ARRAY(S) is (SELECT array_agg(c) FROM (S) AS s (c)), but for an S without rows.
+Syntax array_of_rows(std::shared_ptr<const Select> rows) {
+  const Syntax list{Kind::function, "array", {{Kind::column, "element"}}};
+  const Select outer{.items = {{list}}, .from = {{.selects = {std::move(rows)}, .column_names = {"element"}}}};
+  return {.kind = Kind::scalar, .select = std::make_shared<const Select>(outer)};
 }
 
 }  // namespace
@@ -72,6 +96,10 @@ Result<Syntax> ExpressionReader::read(const std::string& type, const Tree& node)
   if (type == "SubLink") return read_sublink(node);
   if (type == "CaseExpr") return read_choice(node);
   if (type == "BooleanTest") return read_truth_test(node);
+  if (type == "A_ArrayExpr") return with({Kind::array}, node, {"elements"});
+  if (type == "A_Indirection") return read_indirection(node);
+  if (type == "CollateClause") return read_collated(node);
+  if (type == "GroupingFunc") return with({Kind::function, "grouping"}, node, {"args"});
   if (type == "CoalesceExpr") return with({Kind::function, "coalesce"}, node, {"args"});
   if (type == "MinMaxExpr")
     return with({Kind::function, node.at("op") == "IS_LEAST" ? "least" : "greatest"}, node, {"args"});
@@ -106,10 +134,10 @@ Result<Syntax> ExpressionReader::read_operation(const Tree& node) {
   const auto make = [&](Syntax syntax, bool negated) -> Result<Syntax> {
     return negated_if(negated, TH_TRY(with(std::move(syntax), node, {"lexpr", "rexpr"})));
   };
+  if (node.contains("/lexpr/RowExpr"_json_pointer)) return read_row_test(node, kind, sign);
   if (kind == "AEXPR_OP") return make({Kind::sign, sign}, false);
   if (kind == "AEXPR_IN") return make({Kind::in}, sign == "<>");
-  if ((kind == "AEXPR_OP_ANY" && sign == "=") || (kind == "AEXPR_OP_ALL" && sign == "<>"))
-    return negated_if(sign == "<>", TH_TRY(read_array_test(node)));
+  if (kind == "AEXPR_OP_ANY" || kind == "AEXPR_OP_ALL") return read_array_test(node, sign, kind.ends_with("ALL"));
   if (kind == "AEXPR_LIKE" || kind == "AEXPR_ILIKE")
     return negated_if(sign.starts_with('!'), with_escape(TH_TRY(make({Kind::like, sign}, false))));
   if (kind == "AEXPR_NULLIF") return make({Kind::function, "nullif"}, false);
@@ -130,9 +158,11 @@ Result<Syntax> ExpressionReader::read_function(const Tree& node) {
               .distinct = node.contains("agg_distinct"),
               .filtered = node.contains("agg_filter"),
               .over = std::move(over)};
-  if (node.contains("agg_order")) {
-    if (!node.contains("agg_within_group")) return beyond("agg_order");
-    if (!name.starts_with("percentile_")) return unsupported("WITHIN GROUP after " + name);
+  if (!node.contains("agg_within_group")) {
+    call.sorts = TH_TRY(read_sorts(node, "agg_order"));
+    if (!call.sorts.empty() && name != "string_agg" && name != "array_agg") return unsupported("ORDER BY in " + name);
+  } else {
+    if (!name.starts_with("percentile_") && name != "mode") return unsupported("WITHIN GROUP after " + name);
     for (SortClause& sort : TH_TRY(read_sorts(node, "agg_order"))) {
       call.descending = sort.descending;
       call.args.push_back(std::move(sort.value));
@@ -143,9 +173,13 @@ Result<Syntax> ExpressionReader::read_function(const Tree& node) {
 
 Result<Syntax> ExpressionReader::read_cast(const Tree& node) {
   const Tree& type = node.at("typeName");
-  TH_TRY(allow_only(type, {"names", "typmods", "typemod"}));
+  TH_TRY(allow_only(type, {"names", "typmods", "typemod", "arrayBounds"}));
   const std::string name = TH_TRY(name_at(type, "names"));
   Syntax cast = TH_TRY(with({Kind::cast, name}, node, {"arg"}));
+  cast.is_array = type.contains("arrayBounds");
+  // The grammar gives `char` the size 1.
+  if (name == "bpchar" && type.contains("/typmods/0/A_Const"_json_pointer)) cast.owner = "1";
+  if (name == "bpchar" && !cast.owner.empty()) return cast;
   if (name != "interval" || !type.contains("typmods")) return with(std::move(cast), type, {"typmods"});
   // The grammar has a bit for each unit.
   const std::map<int, const char*> units{{2, "month"},   {4, "year"},      {8, "day"},
@@ -171,28 +205,79 @@ Result<Syntax> ExpressionReader::read_truth_test(const Tree& node) {
   return negated_if(test.contains("_NOT_"), std::move(syntax));
 }
 
-// `x = ANY(ARRAY[1, 2])` and `x = ANY($1)` are lists.
-Result<Syntax> ExpressionReader::read_array_test(const Tree& node) {
-  const Tree& array = node.at("rexpr");
-  if (array.contains("ParamRef")) return with({Kind::in, "any"}, node, {"lexpr", "rexpr"});
-  if (!array.contains("A_ArrayExpr")) return unsupported("ANY or ALL of what is neither ARRAY[...] nor a parameter");
-  return with(TH_TRY(with({Kind::in}, node, {"lexpr"})), array.at("A_ArrayExpr"), {"elements"});
+// `x = ANY(ARRAY[1, 2])` is a list.
+Result<Syntax> ExpressionReader::read_array_test(const Tree& node, const std::string& sign, bool is_of_all) {
+  Syntax test =
+      TH_TRY(with({.kind = Kind::quantified, .name = sign, .is_of_all = is_of_all}, node, {"lexpr", "rexpr"}));
+  if (sign != (is_of_all ? "<>" : "=")) return test;
+  Syntax list{Kind::in, "any", std::move(test.args)};
+  if (list.args[1].kind == Kind::array) {
+    std::vector<Syntax> items = std::move(list.args[1].args);
+    list.name.clear();
+    list.args.pop_back();
+    std::ranges::move(items, std::back_inserter(list.args));
+  }
+  return negated_if(is_of_all, std::move(list));
+}
+
+Result<Syntax> ExpressionReader::read_row_test(const Tree& node, const std::string& kind, const std::string& sign) {
+  constexpr std::size_t kMostValues = 16;
+  const bool is_list = kind == "AEXPR_IN";
+  if (!is_list && (kind != "AEXPR_OP" || !contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign)))
+    return beyond("RowExpr");
+  const Tree& right = node.at("rexpr");
+  Syntax any{Kind::any};
+  for (const Tree& row : is_list ? list_at(*TH_TRY(open(right, "List")), "items") : std::span(&right, 1)) {
+    if (!row.contains("RowExpr")) return beyond("RowExpr");
+    // Every copy of a value counts towards the statement's size.
+    const std::size_t before = nodes_;
+    const std::vector<Syntax> subjects = TH_TRY(read_all(node.at("lexpr").at("RowExpr"), "args"));
+    const std::vector<Syntax> values = TH_TRY(read_all(row.at("RowExpr"), "args"));
+    if (values.size() != subjects.size() || values.empty() || values.size() > kMostValues)
+      return bad_sql("rows that are compared must have the same number of values, up to {}", kMostValues);
+    nodes_ += nodes_ - before;
+    any.args.push_back(compare_rows(is_list ? "=" : sign, subjects, values));
+  }
+  return negated_if(is_list && sign == "<>", std::move(any));
+}
+
+Result<Syntax> ExpressionReader::read_indirection(const Tree& node) {
+  const std::span<const Tree> steps = list_at(node, "indirection");
+  if (steps.size() != 1) return unsupported("an array of several dimensions");
+  if (steps[0].contains("String")) return with({Kind::field, TH_TRY(text_of(steps[0]))}, node, {"arg"});
+  const Tree& index = *TH_TRY(open(steps[0], "A_Indices"));
+  TH_TRY(allow_only(index, {"uidx"}));
+  return with(TH_TRY(with({Kind::subscript}, node, {"arg"})), index, {"uidx"});
+}
+
+// All of these order strings by their bytes.
+Result<Syntax> ExpressionReader::read_collated(const Tree& node) {
+  const std::string name = TH_TRY(name_at(node, "collname"));
+  if (!contains(Names{"default", "C", "POSIX", "ucs_basic"}, name)) return unsupported("the collation " + name);
+  return read(node.at("arg"));
 }
 
 Result<Syntax> ExpressionReader::read_sublink(const Tree& node) {
   const std::string kind = node.at("subLinkType");
   Syntax link{.kind = Kind::in_select, .select = TH_TRY(read_subquery(node.at("subselect")))};
+  if (kind == "ARRAY_SUBLINK") return array_of_rows(std::move(link.select));
   if (kind == "EXPR_SUBLINK" || kind == "EXISTS_SUBLINK") {
     link.kind = kind == "EXPR_SUBLINK" ? Kind::scalar : Kind::exists;
     return link;
   }
+  const bool is_of_all = kind == "ALL_SUBLINK";
+  if (!is_of_all && kind != "ANY_SUBLINK") return beyond(kind);
+  // All rows pass a test if none passes its opposite.
+  const std::map<std::string, std::string> opposites{{"=", "<>"}, {"<>", "="}, {"<", ">="},
+                                                     {">=", "<"}, {">", "<="}, {"<=", ">"}};
   const std::string sign = node.contains("operName") ? TH_TRY(name_at(node, "operName")) : "=";
-  const bool negated = kind == "ALL_SUBLINK" && sign == "<>";
-  if (!negated && kind != "ANY_SUBLINK") return beyond(kind);
-  if (!negated && sign != "=") return unsupported(sign + " ANY");
+  if (!opposites.contains(sign)) return unsupported(sign + " before a subquery");
+  link.name = is_of_all ? opposites.at(sign) : sign;
   const Tree& subject = node.at("testexpr");
-  return negated_if(negated, TH_TRY(subject.contains("RowExpr") ? with(std::move(link), subject.at("RowExpr"), {"args"})
-                                                                : with(std::move(link), node, {"testexpr"})));
+  if (subject.contains("RowExpr") && link.name != "=") return beyond("RowExpr");
+  return negated_if(is_of_all,
+                    TH_TRY(subject.contains("RowExpr") ? with(std::move(link), subject.at("RowExpr"), {"args"})
+                                                       : with(std::move(link), node, {"testexpr"})));
 }
 
 Result<std::vector<Syntax>> ExpressionReader::read_all(const Tree& object, const char* field) {

@@ -27,7 +27,10 @@ class ExpressionReader {
   Result<Syntax> read(const std::string& type, const Tree& node);
   Result<Syntax> with(Syntax syntax, const Tree& node, std::initializer_list<const char*> fields);
   Result<Syntax> read_operation(const Tree& node);
-  Result<Syntax> read_array_test(const Tree& node);
+  Result<Syntax> read_array_test(const Tree& node, const std::string& sign, bool is_of_all);
+  Result<Syntax> read_row_test(const Tree& node, const std::string& kind, const std::string& sign);
+  Result<Syntax> read_indirection(const Tree& node);
+  Result<Syntax> read_collated(const Tree& node);
   Result<Syntax> read_function(const Tree& node);
   Result<Syntax> read_cast(const Tree& node);
   Result<Syntax> read_choice(const Tree& node);

@@ -9,41 +9,24 @@ namespace th::query::parse_tree {
 
 std::unexpected<Error> beyond(const std::string& name) {
   static const auto* const kNames =
-      new std::map<std::string, const char*>{{"A_ArrayExpr", "an array"},
-                                             {"A_Indirection", "a subscript"},
-                                             {"A_Star", "* in that place"},
+      new std::map<std::string, const char*>{{"A_Star", "* in that place"},
                                              {"AEXPR_BETWEEN_SYM", "BETWEEN SYMMETRIC"},
                                              {"AEXPR_NOT_BETWEEN_SYM", "BETWEEN SYMMETRIC"},
-                                             {"AEXPR_OP_ALL", "ALL"},
-                                             {"AEXPR_OP_ANY", "ANY"},
                                              {"AEXPR_SIMILAR", "SIMILAR TO"},
-                                             {"CollateClause", "COLLATE"},
-                                             {"GroupingFunc", "GROUPING"},
-                                             {"GroupingSet", "ROLLUP, CUBE or GROUPING SETS"},
+                                             {"GroupingSet", "ROLLUP, CUBE or GROUPING SETS in that place"},
                                              {"NamedArgExpr", "a named argument"},
-                                             {"RangeFunction", "a function in FROM"},
                                              {"RangeTableSample", "TABLESAMPLE"},
-                                             {"RowExpr", "a row of values"},
-                                             {"agg_order", "ORDER BY in an aggregate"},
-                                             {"arrayBounds", "an array"},
+                                             {"RowExpr", "a row of values in that place"},
+                                             {"coldeflist", "a list of a function's columns"},
                                              {"func_variadic", "VARIADIC"},
                                              {"groupDistinct", "GROUP BY DISTINCT"},
                                              {"intoClause", "INTO"},
+                                             {"is_rowsfrom", "ROWS FROM"},
+                                             {"is_slice", "a slice of an array"},
                                              {"lockingClause", "FOR UPDATE"},
                                              {"useOp", "ORDER BY USING"},
-                                             {"ALL_SUBLINK", "ALL"},
-                                             {"ARRAY_SUBLINK", "an array"},
-                                             {"JOIN_FULL", "FULL JOIN"},
-                                             {"JOIN_RIGHT", "RIGHT JOIN (write it as a LEFT JOIN)"},
-                                             {"JoinExpr", "a join in brackets"},
-                                             {"ROWCOMPARE_SUBLINK", "a row of values"},
-                                             {"SETOP_EXCEPT", "EXCEPT"},
-                                             {"SETOP_INTERSECT", "INTERSECT"},
-                                             {"alias", "a name for a join"},
-                                             {"catalogname", "a database before a table"},
-                                             {"isNatural", "NATURAL JOIN"},
-                                             {"join_using_alias", "a name for a join"},
-                                             {"lateral", "LATERAL"},
+                                             {"ROWCOMPARE_SUBLINK", "a row of values in that place"},
+                                             {"join_using_alias", "a name for USING"},
                                              {"recursive", "WITH RECURSIVE"}};
   const auto found = kNames->find(name);
   return unsupported(found != kNames->end() ? found->second : name);
@@ -75,7 +58,8 @@ Result<std::vector<std::string>> texts_at(const Tree& object, const char* field)
 
 Result<std::string> name_at(const Tree& object, const char* field) {
   const std::span<const Tree> parts = list_at(object, field);
-  if (parts.size() != 1 && (parts.size() != 2 || TH_TRY(text_of(parts[0])) != "pg_catalog"))
+  const std::string schema = parts.size() == 2 ? TH_TRY(text_of(parts[0])) : "";
+  if (parts.size() != 1 && schema != "pg_catalog" && schema != "information_schema")
     return unsupported("a name with a dot");
   return text_of(parts.back());
 }

@@ -6,6 +6,7 @@
 
 #include "ingest/formats/bad_input.h"
 #include "query/sql/expression_reader.h"
+#include "query/sql/grouping_reader.h"
 #include "query/sql/refusal.h"
 
 namespace th::query::parse_tree {
@@ -26,11 +27,21 @@ Select all_of(std::vector<Shared> branches) {
   return {.items = {{{Syntax::Kind::star}}}, .from = {{.selects = std::move(branches)}}};
 }
 
+// The tables as one, which keeps their names.
+From bracket(std::vector<From> tables) {
+  Select select{.is_bracket = true, .items = {{{Syntax::Kind::star}}}, .from = std::move(tables)};
+  return {.selects = {std::make_shared<const Select>(std::move(select))}};
+}
+
+From as_one(std::vector<From> tables) { return tables.size() == 1 ? std::move(tables[0]) : bracket(std::move(tables)); }
+
 class SelectReader final : public ExpressionReader {
  public:
   Result<Statement::Parsed> run(const Tree& node) && {
-    Shared select = TH_TRY(read_subquery(node));
-    return Statement::Parsed{std::move(select), std::move(tables_)};
+    const bool is_explained = node.contains("ExplainStmt");
+    if (is_explained && node.at("ExplainStmt").contains("options")) return unsupported("EXPLAIN with options");
+    Shared select = TH_TRY(read_subquery(is_explained ? node.at("ExplainStmt").at("query") : node));
+    return Statement::Parsed{std::move(select), std::move(tables_), is_explained};
   }
 
  private:
@@ -68,14 +79,16 @@ class SelectReader final : public ExpressionReader {
 
   Result<Select> read_clauses(const Tree& node) {
     Select select{.distinct = node.contains("distinctClause")};
-    if (select.distinct && !node.at("distinctClause").at(0).empty()) return unsupported("DISTINCT ON");
-    for (const Tree& item : list_at(node, "fromClause")) TH_TRY(read_joins(item, select.from));
+    if (select.distinct && !node.at("distinctClause").at(0).empty())
+      select = {.distinct_on = TH_TRY(read_all(node, "distinctClause"))};
+    for (const Tree& item : list_at(node, "fromClause"))
+      std::ranges::move(TH_TRY(read_joins(item)), std::back_inserter(select.from));
     for (const Tree& target : list_at(node, "targetList")) {
       const Tree& item = target.at("ResTarget");
       Syntax value = TH_TRY(read(item.at("val")));
       select.items.push_back({std::move(value), item.value("name", "")});
     }
-    select.groups = TH_TRY(read_all(node, "groupClause"));
+    TH_TRY(read_groups(*this, list_at(node, "groupClause"), select));
     select.where = TH_TRY(read_if_there(node, "whereClause"));
     select.having = TH_TRY(read_if_there(node, "havingClause"));
     return select;
@@ -83,9 +96,9 @@ class SelectReader final : public ExpressionReader {
 
   // A chain of like unions becomes one list.
   Result<Select> read_union(const Tree& node) {
-    if (node.at("op") != "SETOP_UNION") return beyond(node.at("op"));
+    const bool is_union = node.at("op") == "SETOP_UNION";
     const auto goes_on = [&](const Tree& left) {
-      return left.at("op") == "SETOP_UNION" && left.contains("all") == node.contains("all") &&
+      return is_union && left.at("op") == "SETOP_UNION" && left.contains("all") == node.contains("all") &&
              allow_only(left, {"op", "all", "larg", "rarg", "limitOption"});
     };
     std::vector<const Tree*> links{&node};
@@ -93,7 +106,12 @@ class SelectReader final : public ExpressionReader {
     std::vector<Shared> branches{TH_TRY(read_nested(links.back()->at("larg")))};
     for (const Tree* link : links | std::views::reverse) branches.push_back(TH_TRY(read_nested(link->at("rarg"))));
     Select select = all_of(std::move(branches));
-    select.distinct = !node.contains("all");
+    using enum SetOperation;
+    const auto [once, all] = is_union                          ? std::pair(unite, union_all)
+                             : node.at("op") == "SETOP_EXCEPT" ? std::pair(except, except_all)
+                                                               : std::pair(intersect, intersect_all);
+    select.from[0].operation = node.contains("all") ? all : once;
+    select.distinct = is_union && !node.contains("all");
     return select;
   }
 
@@ -112,7 +130,7 @@ class SelectReader final : public ExpressionReader {
     for (const Tree& each : list_at(clause, "ctes")) {
       const Tree& named = each.at("CommonTableExpr");
       TH_TRY(allow_only(named, {"ctename", "aliascolnames", "ctematerialized", "ctequery"}));
-      From from{.alias = named.at("ctename")};
+      From from{.is_named = true, .alias = named.at("ctename")};
       from.selects.push_back(TH_TRY(read_subquery(named.at("ctequery"))));
       from.column_names = TH_TRY(texts_at(named, "aliascolnames"));
       named_.push_back(std::move(from));
@@ -120,30 +138,65 @@ class SelectReader final : public ExpressionReader {
     return {};
   }
 
-  Result<> read_joins(const Tree& item, std::vector<From>& tables) {
+  Result<std::vector<From>> read_joins(const Tree& item) {
+    if (depth_ == kMostDepth) return bad_sql("joins in brackets may be {} deep", kMostDepth);
+    ++depth_;
     std::vector<const Tree*> joins;
     const Tree* first = &item;
     while (first->contains("JoinExpr")) first = &joins.emplace_back(&first->at("JoinExpr"))->at("larg");
-    tables.push_back(TH_TRY(read_table(*first)));
-    for (const Tree* join : joins | std::views::reverse) {
-      TH_TRY(allow_only(*join, {"jointype", "larg", "rarg", "quals", "usingClause"}));
-      const std::string kind = join->at("jointype");
-      if (kind != "JOIN_INNER" && kind != "JOIN_LEFT") return beyond(kind);
-      From table = TH_TRY(read_table(join->at("rarg")));
-      table.join = kind == "JOIN_LEFT" ? From::Join::left : From::Join::inner;
-      table.on = TH_TRY(read_if_there(*join, "quals"));
-      table.using_names = TH_TRY(texts_at(*join, "usingClause"));
-      tables.push_back(std::move(table));
-    }
-    return {};
+    std::vector<From> tables{TH_TRY(read_table(*first))};
+    for (const Tree* join : joins | std::views::reverse) tables = TH_TRY(read_join(*join, std::move(tables)));
+    --depth_;
+    return tables;
+  }
+
+  Result<std::vector<From>> read_join(const Tree& join, std::vector<From> tables) {
+    TH_TRY(allow_only(join, {"jointype", "larg", "rarg", "quals", "usingClause", "isNatural", "alias"}));
+    using enum From::Join;
+    const std::string kind = join.at("jointype");
+    const From::Join how = kind == "JOIN_LEFT"    ? left
+                           : kind == "JOIN_RIGHT" ? swapped
+                           : kind == "JOIN_FULL"  ? full
+                                                  : inner;
+    std::vector<From> others = TH_TRY(read_joins(join.at("rarg")));
+    if (how == swapped) std::swap(tables, others);
+    if (how == full) tables = {bracket(std::move(tables))};
+    From& other = tables.emplace_back(how == full ? bracket(std::move(others)) : as_one(std::move(others)));
+    other.join = how;
+    other.on = TH_TRY(read_if_there(join, "quals"));
+    other.using_names = TH_TRY(texts_at(join, "usingClause"));
+    other.is_natural = join.contains("isNatural");
+    if (how == full) tables = {bracket(std::move(tables))};
+    if (!join.contains("alias")) return tables;
+    Select all{.items = {{{Syntax::Kind::star}}}, .from = std::move(tables)};
+    return std::vector{TH_TRY(with_alias({.selects = {std::make_shared<const Select>(std::move(all))}}, join))};
+  }
+
+  Result<From> read_function_table(const Tree& node) {
+    TH_TRY(allow_only(node, {"functions", "alias", "lateral", "ordinality"}));
+    Syntax call = TH_TRY(read(node.at("functions").at(0).at("List").at("items").at(0)));
+    // It has no arguments, so it is a table of the catalog.
+    if (call.kind == Syntax::Kind::function && call.name == "pg_get_keywords" && call.args.empty())
+      return with_alias(find_named({"pg_catalog", call.name}), node);
+    From from{.has_ordinality = node.contains("ordinality"), .is_lateral = true, .alias = call.name};
+    from.function = std::move(call);
+    return with_alias(std::move(from), node);
   }
 
   Result<From> read_table(const Tree& item) {
+    if (item.contains("RangeFunction")) return read_function_table(item.at("RangeFunction"));
     const bool is_select = item.contains("RangeSubselect");
     const Tree& node = *TH_TRY(open(item, is_select ? "RangeSubselect" : "RangeVar"));
-    TH_TRY(allow_only(node, {"subquery", "schemaname", "relname", "alias", "inh", "relpersistence"}));
+    // Any name will do for the one database.
+    TH_TRY(allow_only(
+        node, {"subquery", "catalogname", "schemaname", "relname", "alias", "inh", "relpersistence", "lateral"}));
     From from = is_select ? From() : find_named({node.value("schemaname", ""), node.at("relname")});
     if (is_select) from.selects.push_back(TH_TRY(read_subquery(node.at("subquery"))));
+    from.is_lateral = node.contains("lateral");
+    return with_alias(std::move(from), node);
+  }
+
+  static Result<From> with_alias(From from, const Tree& node) {
     if (!node.contains("alias")) return from;
     from.alias = node.at("alias").at("aliasname");
     const std::vector<std::string> names = TH_TRY(texts_at(node.at("alias"), "colnames"));

@@ -38,7 +38,7 @@ Result<> check_start(const std::string& shape) {
   const std::string start =
       absl::AsciiStrToLower(shape.substr(std::min(shape.find_first_not_of(" ("), shape.size()), 20));
   const std::string word = start.substr(0, start.find_first_not_of("abcdefghijklmnopqrstuvwxyz"));
-  if (word == "select" || word == "with" || word == "values" || word == "table") return {};
+  if (word == "select" || word == "with" || word == "values" || word == "table" || word == "explain") return {};
   if (word.empty()) return bad_sql("it must start with SELECT");
   return unsupported(fmt::format("a statement other than SELECT ({})", absl::AsciiStrToUpper(word)));
 }

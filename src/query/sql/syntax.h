@@ -9,6 +9,7 @@ namespace th::query {
 
 struct Over;
 struct Select;
+struct SortClause;
 
 // An expression as it was written.
 struct Syntax {
@@ -22,9 +23,10 @@ struct Syntax {
     all,
     any,
     negation,
-    in,       // The subject, and then the items. If `name` is "any", the one item must be an array.
-    between,  // The subject, and both ends.
-    like,     // The subject, the pattern, and perhaps the escape. For ILIKE, `name` ends with *.
+    in,          // The subject, and then the items. If `name` is "any", the one item is an array.
+    quantified,  // The operator `name`, of the subject and any element of an array, or with `is_of_all` each.
+    between,     // The subject, and both ends.
+    like,        // The subject, the pattern, and perhaps the escape. For ILIKE, `name` ends with *.
     is_null,
     is_true,
     is_distinct,
@@ -33,7 +35,10 @@ struct Syntax {
     star,       // All columns, or those of `owner`.
     scalar,     // The one value of `select`.
     exists,     // Whether `select` has a row.
-    in_select,  // Whether `args` are a row of `select`.
+    in_select,  // Whether `args` are a row of `select`, or else stand to some row as the operator `name` says.
+    array,      // Of `args`.
+    subscript,  // An array and a place.
+    field,      // `name` of a record.
   };
 
   Kind kind = Kind::word;
@@ -43,7 +48,10 @@ struct Syntax {
   std::uint32_t number = 0;
   bool distinct = false;
   bool filtered = false;
-  bool descending = false;           // Of WITHIN GROUP, whose value is the first of `args`.
+  bool descending = false;  // Of WITHIN GROUP, whose value is the first of `args`.
+  bool is_of_all = false;
+  bool is_array = false;             // Of a cast.
+  std::vector<SortClause> sorts;     // Within an aggregate.
   std::shared_ptr<const Over> over;  // Of a window function.
   std::shared_ptr<const Select> select;
 };
@@ -74,31 +82,43 @@ struct TableName {
   std::string name;
 };
 
+enum class SetOperation : std::uint8_t { union_all, unite, except, except_all, intersect, intersect_all };
+
 // One table of FROM, and how it is joined to those before it. A name from WITH has been replaced by its SELECT.
 struct From {
-  enum class Join : std::uint8_t { comma, inner, left };
+  // A FULL JOIN is the second of two. A RIGHT JOIN is a LEFT JOIN with its sides swapped, but for their columns.
+  enum class Join : std::uint8_t { comma, inner, left, swapped, full };
 
   TableName table;
-  std::vector<std::shared_ptr<const Select>> selects;  // In the place of a table. Several are a UNION ALL.
+  std::vector<std::shared_ptr<const Select>> selects;  // In the place of a table.
+  SetOperation operation = SetOperation::union_all;    // Of those.
+  std::optional<Syntax> function;                      // Likewise.
+  bool has_ordinality = false;
+  bool is_lateral = false;
+  bool is_named = false;  // By WITH.
   std::string alias;
   std::vector<std::string> column_names;
   Join join = Join::comma;
   std::optional<Syntax> on;
   std::vector<std::string> using_names;
+  bool is_natural = false;
 };
 
-// A UNION or VALUES is a SELECT * from its branches.
+// A UNION or VALUES is a SELECT * from its branches, and so is a join in brackets from its tables.
 struct Select {
   struct Item {
     Syntax value;
     std::string alias;
   };
 
+  bool is_bracket = false;  // Its tables keep their names outside it.
   bool distinct = false;
+  std::vector<Syntax> distinct_on;
   std::vector<Item> items;
   std::vector<From> from;
   std::optional<Syntax> where;
   std::vector<Syntax> groups;
+  std::vector<std::vector<std::size_t>> sets;  // Of GROUPING SETS, ROLLUP or CUBE, as places in `groups`.
   std::optional<Syntax> having;
   std::vector<SortClause> sorts;
   std::optional<Syntax> limit;
@@ -109,6 +129,7 @@ struct Statement {
   struct Parsed {
     std::shared_ptr<const Select> select;
     std::vector<TableName> tables;  // All that it names, at any depth.
+    bool is_explained = false;
   };
 
   Lifted text;

@@ -1,0 +1,61 @@
+#include "query/plan/grouping_sets.h"
+
+#include "query/plan/derived.h"
+#include "query/sql/refusal.h"
+
+namespace th::query {
+namespace {
+
+// A condition that `number` is that of a set that passes the test.
+template <class Test>
+Result<TermId> in_sets(Terms& terms, TermId number, std::span<const std::vector<std::size_t>> sets, Test test) {
+  std::vector<Constant> numbers;
+  for (std::size_t at = 0; at < sets.size(); ++at) {
+    if (test(sets[at])) numbers.push_back({Type(), at + 1});
+  }
+  if (numbers.size() == sets.size()) return terms.constant({{Kind::boolean}, 1});
+  return terms.listed(number, std::move(numbers));
+}
+
+}  // namespace
+
+Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::span<const TermId> written,
+                                         std::span<const std::vector<std::size_t>> sets) {
+  Terms& terms = context.terms;
+  const Source numbers = block.sources.emplace_back(TH_TRY(series_source(context, TH_TRY(terms.integer(sets.size())))));
+  const TermId number = TH_TRY(terms.add(numbers.columns[0]));
+  GroupingSets result;
+  Block::Certain totals{numbers, {TH_TRY(in_sets(terms, number, sets, std::ranges::empty))}};
+  for (TermId& key : block.keys) {
+    if (terms.facts(key).is_fixed) return unsupported("a constant in a grouping set");
+    const auto has_it = [&](const auto& set) {
+      return std::ranges::any_of(set, [&](auto at) { return written[at] == key; });
+    };
+    Key& own = result.keys_[key];
+    own.is_in_set = TH_TRY(in_sets(terms, number, sets, has_it));
+    totals.keys.push_back(TH_TRY(terms.constant({terms.type(key)})));
+    key = own.term = TH_TRY(terms.choose(own.is_in_set, key, totals.keys.back()));
+  }
+  block.keys.push_back(number);
+  totals.keys.push_back(number);
+  if (std::ranges::any_of(sets, std::ranges::empty)) block.certain = std::move(totals);
+  return result;
+}
+
+std::optional<TermId> GroupingSets::find(TermId written) const {
+  const auto found = keys_.find(written);
+  return found != keys_.end() ? std::optional(found->second.term) : std::nullopt;
+}
+
+Result<TermId> GroupingSets::grouping(Terms& terms, std::span<const TermId> written) const {
+  TermId bits = TH_TRY(terms.integer(0));
+  for (const TermId key : written) {
+    if (!keys_.contains(key)) return bad_sql("GROUPING takes keys of ROLLUP, CUBE or GROUPING SETS");
+    const TermId doubled = TH_TRY(terms.arithmetic('+', bits, bits));
+    bits = TH_TRY(terms.choose(keys_.at(key).is_in_set, doubled,
+                               TH_TRY(terms.arithmetic('+', doubled, TH_TRY(terms.integer(1))))));
+  }
+  return bits;
+}
+
+}  // namespace th::query

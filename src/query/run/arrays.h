@@ -1,0 +1,45 @@
+#pragma once
+
+#include <optional>
+
+#include "query/run/term.h"
+
+// Arrays and PostgreSQL's other structured values are texts, as PostgreSQL prints them. The `scale` of the type says
+// what the text stands for. So they are keys, cells and constants like any string, and equal ones have equal bytes.
+namespace th::query {
+
+inline constexpr Type kText{Kind::text};
+inline constexpr Type kJson{Kind::text, 1};
+// The names of objects. Each also stands for its object's number.
+inline constexpr Type kRegClass{Kind::text, 2};
+inline constexpr Type kRegType{Kind::text, 3};
+inline constexpr Type kRegNamespace{Kind::text, 4};
+inline constexpr Type kRegRole{Kind::text, 5};
+// An element `x` and its place `n`, as in (7,1).
+inline constexpr Type kPlacedElement{Kind::text, 6};
+// Integers with spaces between them, counted from zero.
+inline constexpr Type kVector{Kind::text, 7};
+
+bool is_object_name(Type type);
+bool is_array(Type type);
+// Of elements that are no arrays.
+Type array_of(Type element);
+Type element_of(Type array);
+
+using Elements = std::vector<std::optional<std::string>>;
+
+// Nothing unless it is an array of one dimension, a vector or a kPlacedElement.
+std::optional<Elements> read_elements(std::string_view array);
+// In quotes where it needs them.
+void append_element(std::string& out, std::string_view element);
+void append_array(std::string& out, const Elements& elements);
+
+// A value that is no text, as a cast gives it, and as an array has it.
+void append_as_text(std::string& out, Int128 cell, Type type);
+std::string element_text(Int128 cell, Type type);
+// The cell that a text is cast to. It is rounded to the type's scale.
+std::optional<Int128> read_cell(std::string_view text, Type type);
+// With each element cast to that of `type`. Nothing if one would lose a digit.
+std::optional<std::string> read_array(std::string_view text, Type type);
+
+}  // namespace th::query
