@@ -140,7 +140,7 @@ Faults are from `bench/scenarios` on Zen 5. In those without a commit, other wor
 | A partition at 15x the mean | no miss at 1,400 calls/s on four hours of ledger; p99 52 ms (ff576ff) | met |
 | Exact top of a million merchants, 40% refunds | Zipf: 26 ms and 27 KiB a call; flat: 61 ms and 231 KiB (ff576ff) | met |
 | Writes at p99 ≤ 50 ms; a load of 2 M rows/s | see the first table, and below | met at peak; **missed** at the goodput |
-| 24 bytes a row on disk | [17.5 in blocks](row-layout.md); 18.2 on [a full-size node](../docs/scaling.md#a-full-size-node) with its log and results | met |
+| 24 bytes a row on disk | [17.5 in blocks](row-layout.md); 18.2 on [a full-size node](earlier-fleets.md#a-full-size-node) with its log and results | met |
 | An idle node within 40 MB | [28 MiB](transport.md), before the relays and table copies | met |
 
 Between nodes, a call moves 15 KiB in class A, 13 KiB in B, 16 KiB in C and 33 KiB in D.

@@ -60,7 +60,7 @@ build or a 2.5 MB profile that goes stale, so neither is used.
 
 ## 4. The last runs, on noisier machines
 
-[Scaling](../docs/scaling.md) has these runs. On their sets, unlike sets 1 and 2, relays kept giving up on hosts that had been silent for 280 ms: 5-14 orders a
+[Earlier fleets](earlier-fleets.md) has these runs. On their sets, unlike sets 1 and 2, relays kept giving up on hosts that had been silent for 280 ms: 5-14 orders a
 second at 2,000 calls/s, and 700 at 16,000. That is their p99.
 
 | Guess | Test, on 100 hosts at 12,000 calls/s | Verdict |
