@@ -19,7 +19,7 @@ PAUSE_AT_S, PAUSE_S, HEDGE_MS = 10, 2, 250
 CALM_S, STORM_S = 6, 15
 STUTTER_S = 0.12
 BETWEEN_STAGES_S = 20  # longer than any pause in the moves of one resize
-RESIZE_WARM_UP_S = 20  # for the slices of the menu
+RESIZE_WARM_UP_S = 20  # for the sums of the menu
 NORMAL_TENTHS = 30  # in a row; longer than a pause, so that its end counts too
 
 

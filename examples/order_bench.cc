@@ -13,6 +13,7 @@
 #include "partition/test_ledger.h"
 #include "partition/test_rig.h"
 #include "shard/host/order_runner.h"
+#include "shard/sums/test_menu.h"
 
 namespace th {
 namespace {
@@ -61,6 +62,7 @@ class Bench {
     const auto [hosts, played] = std::pair(options.hosts, options.played);
     for (std::uint32_t host = 0; host < played; ++host) {
       runners_.emplace_back(env_, scheduler_, [this](PartitionId id) { return (*versions_)[id.value]; });
+      runners_.back().sums().attach(menu_.demand(), [this] { return menu_.menu(); });
     }
     for (std::uint32_t i = 0; i < Ledger::kPartitions; ++i) {
       if (i % hosts % (hosts / played) != 0 || i % hosts / (hosts / played) >= played) continue;
@@ -69,6 +71,7 @@ class Bench {
     }
     write(4 * Ledger::kHourUs);
     world_.run_for(30s);
+    for (const std::uint32_t route : {0, 1, 2}) menu_.list(draw(route, 0), *versions_);
   }
 
   void pass(Duration time) {
@@ -103,10 +106,29 @@ class Bench {
             .inputs = {bind_scan(kTable, Ledger::schema(), stage.inputs[0], filters).value()},
             .budget = kBudget,
             .ranks = plan.ranks,
+            .partitions = Ledger::kPartitions,
             .forecast = forecasts_[topic_]};
   }
 
-  Bytes call(const Job& job, bool cached, Spent& spent) {
+  Bytes call(Job job, bool cached, Spent& spent) {
+    while (true) {
+      const std::vector<Disclosure> replies = scatter(job, cached, spent);
+      const double start_ms = thread_ms();
+      std::optional<Bytes> next_forecast;
+      Result<Settled> settled = settle(replies, job.budget, job.forecast, &next_forecast);
+      spent.later_ms += thread_ms() - start_ms;
+      spent.rounds += settled ? settled->rounds : 1;
+      if (next_forecast) {
+        job.forecast = *std::move(next_forecast);
+        continue;
+      }
+      if (cached) forecasts_[topic_] = std::move(settled.value().forecast);
+      ++spent.calls;
+      return std::move(settled.value().partial);
+    }
+  }
+
+  std::vector<Disclosure> scatter(const Job& job, bool cached, Spent& spent) {
     std::vector<Disclosure> replies;
     for (std::uint32_t host = 0; host < runners_.size(); ++host) {
       OrderRun::Setup setup{.order = {.sources = hosts_},
@@ -132,13 +154,7 @@ class Bench {
       spent.rows -= weight * static_cast<double>(outcome.cached_rows);
       replies.push_back(std::move(outcome.disclosure).value());
     }
-    const double start_ms = thread_ms();
-    Settled settled = settle(replies, job.budget, job.forecast).value();
-    spent.later_ms += thread_ms() - start_ms;
-    spent.rounds += settled.rounds;
-    if (cached) forecasts_[topic_] = std::move(settled.forecast);
-    ++spent.calls;
-    return std::move(settled.partial);
+    return replies;
   }
 
   fake::Random& random() { return world_.random(); }
@@ -163,6 +179,7 @@ class Bench {
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
   std::shared_ptr<const Program> program_ = load_risk();
+  sums::TestMenu menu_{env_, program_};
   std::deque<OrderRunner> runners_;
   std::deque<rig::Replica> replicas_;
   std::vector<Ledger> ledgers_;

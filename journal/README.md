@@ -28,12 +28,14 @@ outline that was written before the code. A decision that has been replaced stay
 | [one-pass.md](one-pass.md) | making the slices of many families at once, and what else a cold host spent its time on | Replaced by [making-slices.md](making-slices.md) |
 | [updates.md](updates.md) | where a partial row is made whole, and the rules of versions | Current |
 | [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay | Replaced by [stored-tree.md](stored-tree.md) and [rosters.md](rosters.md) |
-| [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands | Current |
-| [rosters.md](rosters.md) | short windows with any threshold, from flat running totals | Current |
+| [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
+| [rosters.md](rosters.md) | short windows with any threshold, from flat running totals | Replaced by [recent-rows.md](recent-rows.md); the code is in 8646e1e2 |
 | [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost | Current |
 | [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole | Current |
-| [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building | Current |
-| [stored-sums.md](stored-sums.md) | prefix sums that are used where they lie, and why they are still off | Current |
+| [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
+| [stored-sums.md](stored-sums.md) | prefix sums that are used where they lie | Current |
+| [one-read-path.md](one-read-path.md) | deleting the slices, what had to stay, and sums during an upgrade | Current |
+| [recent-rows.md](recent-rows.md) | one copy of recent rows for a host with many small partitions | Current |
 | [watched-keys.md](watched-keys.md) | proving tops from one list of keys and hashed buckets | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
@@ -42,7 +44,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields | Current |
 | [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups | Current |
 | [string-keys.md](string-keys.md) | one lexicon for the strings of many blocks, so that tops of them go by codes | Current |
-| [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss | Current |
+| [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
 | [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share | Current |
 | [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars | Current |
 | [reference-tables.md](reference-tables.md) | grouping by a column of another table | Current |
@@ -115,7 +117,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [failover.md](failover.md) | fitting an election inside a call's deadline | Current |
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover | Current |
 | [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up | Current |
-| [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders | Current |
+| [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
 | [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Current |
 | [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Replaced by [one-admission.md](one-admission.md) |
 | [one-admission.md](one-admission.md) | one window for all principals, one order of work, held refusals, and fences beside a load | Current |
@@ -174,9 +176,9 @@ outline that was written before the code. A decision that has been replaced stay
 | [cost-of-0.5.md](cost-of-0.5.md) | the same for 0.5.0 |
 | [cost-of-0.6.md](cost-of-0.6.md) | the same for 0.6.0 |
 | [host-profile.md](host-profile.md) | where a host on the stored tree spends its time |
-| [edges.md](edges.md) | a budget for each class of `history`, and what made the edges of windows cheaper |
-| [fresh-windows.md](fresh-windows.md) | the roofline of a window without a kept sum, shortlists of keys, and why finer leaves did not pay |
-| [ladders.md](ladders.md) | prefix sums for the blocks that windows cut, and why compiling by a profile gained little |
+| [edges.md](edges.md) | a budget for each class of `history`, and what made the edges of windows cheaper. Of slices, whose code is in 8646e1e2 |
+| [fresh-windows.md](fresh-windows.md) | the roofline of a window without a kept sum, shortlists of keys, and why finer leaves did not pay. Of slices, whose code is in 8646e1e2 |
+| [ladders.md](ladders.md) | prefix sums for the blocks that windows cut, and why compiling by a profile gained little. Of slices, whose code is in 8646e1e2 |
 | [tops-across-hosts.md](tops-across-hosts.md) | how often 50 hosts need a later round for a top, and what now spares it |
 | [figures-of-0.7.md](figures-of-0.7.md) | every run behind the published figures: goodputs, peers, the archive, `follow` and SQL |
 | [earlier-runs.md](earlier-runs.md) | the figures of earlier releases |

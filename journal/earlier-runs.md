@@ -8,7 +8,7 @@ These were the published figures up to 0.6.0. All are from b4b186c or earlier, a
 ![A host's CPU for one call against the window, at dd4aff7 and now](history.svg)
 
 The plot is `bench/run curve` on `share`: one core with one host's part of a year, 133 M rows. It is one run for each release ([before](history-dd4aff7.json), [after](history.json)), and leaves out the first making of
-[slices](../docs/slices.md). The earlier run was on a 32-core machine at a load average near 100. All the present figures of this section are from one core of an 8-core virtual machine (AMD EPYC Zen 5), whose speed varies by up to a factor of two.
+slices. The earlier run was on a 32-core machine at a load average near 100. All the present figures of this section are from one core of an 8-core virtual machine (AMD EPYC Zen 5), whose speed varies by up to a factor of two.
 
 | Host's CPU for a lone call, ms: now (dd4aff7) | Last hour | Last day | Last 30 days | Last year | A day anywhere | 30 days anywhere |
 |---|---|---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The menu and the keeper of stored sums
 
 [Stored sums](stored-sums.md) make a call's cost independent of earlier calls, but only for the functions and filters that have them. Slices left that choice to each host, which
-learnt it from its own traffic. A host that led nothing knew nothing, and hosts that disagree are no use to a call that needs them all. [The manual](../docs/menu.md) has the rules that were chosen.
+learnt it from its own traffic. A host that led nothing knew nothing, and hosts that disagree are no use to a call that needs them all. [The manual](../docs/sums.md#the-menu) has the rules that were chosen.
 
 All times are single runs on a 32-core virtual machine at a load of 35 to 55, on which the same work took up to twice as long as on a quiet one. **The target, on time 20 s after a cold start, is missed by far.**
 

@@ -21,7 +21,7 @@ struct RouteActivity {
 struct Activity {
   std::vector<RouteActivity> routes;
   std::uint64_t written_rows = 0;
-  std::uint32_t cold_replicas = 0;  // At present, by the metric slice_cold_replicas.
+  std::uint32_t cold_replicas = 0;  // At present, by the metric sums_cold_replicas.
 };
 
 struct AskActivity {

@@ -183,9 +183,7 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
   serve_backups(parts_->shared);
   serve_purges(parts_->shared);
   bus.serve<AskActivity>([&parts = parts_->shared](NodeId /*from*/, AskActivity /*question*/, Done<Activity> done) {
-    const double cold =
-        std::max(parts.env.metrics.gauge("slice_cold_replicas", "Replicas that lack slices").Value(),
-                 parts.env.metrics.gauge("sums_cold_replicas", "Replicas that lack stored sums").Value());
+    const double cold = parts.env.metrics.gauge("sums_cold_replicas", "Replicas that lack stored sums").Value();
     done(Activity{parts.call_metrics.activity(), parts.ingest.written_rows(), static_cast<std::uint32_t>(cold)});
   });
 }

@@ -29,7 +29,7 @@ std::span<const Endpoint> endpoints() {
       {"POST", "/v1/tables/{name}/purge", Need::admin, purge_table},
       {"POST", "/v1/tables/{name}/stages", Need::write, begin_stage, Query::taken},
       {"PUT", "/v1/tables/{name}/stages/{id}", Need::write, renew_stage},
-      {"POST", "/v1/tables/{name}/stages/{id}/slices", Need::write, prepare_stage},
+      {"POST", "/v1/tables/{name}/stages/{id}/sums", Need::write, prepare_stage},
       {"POST", "/v1/tables/{name}/stages/{id}/swap", Need::write, swap_stage},
       {"DELETE", "/v1/tables/{name}/stages/{id}", Need::write, abandon_stage},
       {"PUT", "/v1/tables/{name}/mirror", Need::write, set_mirror, Query::taken},

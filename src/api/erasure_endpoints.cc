@@ -9,7 +9,7 @@
 #include "cluster/routing/proposer.h"
 #include "ingest/read/table_reader.h"
 #include "partition/partition.h"
-#include "shard/tree/recipe.h"
+#include "shard/sums/keeper_protocol.h"
 
 namespace th {
 namespace {
@@ -325,12 +325,12 @@ void serve_purges(ApiParts& parts) {
   });
   parts.bus.serve<PurgeFiles>([&parts, stamp](NodeId /*from*/, PurgeFiles request, Done<CopyStamp> done) {
     if (Result<> whole = check_has_replicas(parts); !whole) return done(std::unexpected(std::move(whole).error()));
-    // Slices go last, since a replica that had yet to apply a delete could write them again.
+    // Sums go last, since a replica that had yet to apply a delete could write them again.
     parts.replicas.purge(
         std::move(request.through), [&parts, before = stamp(), done = std::move(done)](Result<> purged) mutable {
           parts.table_reader->unpin_all();
           if (!purged) return done(std::unexpected(std::move(purged).error()));
-          parts.bus.ask(parts.env.self, slices::ForgetSlices{}, kPurgeTimeout,
+          parts.bus.ask(parts.env.self, sums::PurgeSums{}, kPurgeTimeout,
                         [before, done = std::move(done)](Result<bool> forgotten) mutable {
                           forgotten ? done(before) : done(std::unexpected(std::move(forgotten).error()));
                         });

@@ -5,7 +5,7 @@
 #include "catalog/staging.h"
 #include "cluster/routing/ask_all.h"
 #include "ingest/sources/source_protocol.h"
-#include "shard/tree/recipe.h"
+#include "shard/sums/keeper_protocol.h"
 
 namespace th {
 namespace {
@@ -75,7 +75,7 @@ Result<> renew_stage(ApiParts& parts, Exchange& exchange) {
   return {};
 }
 
-// Slices only save time, so a stage that this node does not know has nothing to wait for.
+// Stored sums only save time, so a stage that this node does not know has nothing to wait for.
 Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
   const TableId id = TH_TRY(meant_stage(exchange));
   const Catalog& catalog = *exchange.caller.catalog;
@@ -85,7 +85,7 @@ Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
     if (stage != nullptr && stage->table.id == id && info.up() && info.profile.role == NodeRole::data)
       hosts.push_back(node);
   }
-  const slices::PrepareSwap prepare{stage != nullptr ? stage->replaces : TableId(), id};
+  const sums::PrepareSwap prepare{stage != nullptr ? stage->replaces : TableId(), id};
   cluster::ask_all(
       parts.bus, hosts, prepare, kPrepareTimeout, [respond = std::move(exchange.respond)](auto replies) mutable {
         const bool preparing = std::ranges::any_of(replies, [](const auto& one) { return one.second.value_or(false); });

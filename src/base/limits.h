@@ -59,8 +59,8 @@ struct Limits {
   std::uint64_t disk_reserve_bytes = 256_MiB;  // With less free, writes to partitions are refused.
 
   // ---- Rows
-  std::uint64_t row_cache_bytes = 1_GiB;   // Decoded columns and indexes.
-  std::uint64_t new_rows_bytes = 192_MiB;  // Rows in no file yet. Above this, the largest holders checkpoint.
+  std::uint64_t row_cache_bytes = 384_MiB;  // Decoded columns and indexes.
+  std::uint64_t new_rows_bytes = 192_MiB;   // Rows in no file yet. Above this, the largest holders checkpoint.
   std::uint32_t memory_table_rows = 2048;
   std::uint32_t block_rows = 131072;
   std::uint64_t grouped_rows = 16'000'000;  // Of one partition in one grouped scan.
@@ -145,19 +145,15 @@ struct Limits {
   std::uint64_t queued_orders = 16384;
   std::uint64_t kept_tally_bytes = 1_GiB;
   OrZero<std::uint64_t> forecast_bytes = 2_MiB;  // Of recent top-K leaders on a coordinator. Zero: no forecasts.
-  OrZero<std::uint64_t> partial_cache_bytes = 1280_MiB;  // Of slices. Zero turns all reuse off.
-  Duration slicing_patience = 45s;    // How long a deploy or a change of leader waits for slices to be made ahead.
-  std::uint32_t slice_rows = 262144;  // The most in a slice that is made from rows. See shard/tree/sizes.h.
-  // Of a core, for running a sample of the orders of the partitions that a node would inherit. Zero: no rehearsals.
-  OrZero<std::uint32_t> rehearsal_percent = 5;
-  std::uint32_t rehearsal_orders = 32;  // In one sample. A leader that gets fewer in a second gives none.
-  // One in this many orders that slices or a copy answered is run again plainly, and a difference is logged and
-  // counted. Off, since each costs a scan of its window. Tests turn it on; so may whoever suspects the caches. See
+  // Of running tallies and copies of recent rows. Zero turns all reuse off, that of stored sums too.
+  OrZero<std::uint64_t> partial_cache_bytes = 1280_MiB;
+  Duration sums_patience = 45s;  // How long a deploy or a change of leader waits for stored sums to be made ahead.
+  // One in this many orders that sums or a running tally answered is run again plainly, and a difference is logged and
+  // counted. Off, since each costs a scan of its window. Tests turn it on; so may whoever suspects the sums. See
   // journal/adding-up.md.
   OrZero<std::uint32_t> compare_reuse_one_in = 0;
-  // The share of orders that stored sums answer in place of slices. A new window then costs 0.4 times as much, but a
-  // repeated one 2.3 times, so it is off. Turn it on where most windows are new. See journal/stored-sums.md.
-  OrZero<std::uint32_t> stored_sums_percent = 0;
+  // An order over so many partitions or more takes a short window from one copy of their recent rows.
+  std::uint32_t recent_rows_from_partitions = 16;
 };
 
 }  // namespace th

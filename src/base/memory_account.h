@@ -87,7 +87,7 @@ class MemoryAccount {
   std::uint64_t usual_share() const { return memory_ / 4 * 3; }
   std::uint64_t small_reserve() const { return memory_ / 16; }
   std::uint64_t cache_floor() const { return memory_ / 8; }
-  std::uint64_t usual_caches() const { return memory_ / 8 * 3; }  // The default sizes of the row cache and the slices.
+  std::uint64_t usual_caches() const { return memory_ / 8 * 3; }  // The default sizes of both caches.
 
   Result<> admit(std::uint64_t size_bytes, std::uint64_t more_bytes);
   std::uint64_t cached_bytes() const;

@@ -14,7 +14,7 @@ enum class PlantedFault : std::uint8_t {
   vote_from_old_disk,
   second_result,
   no_floor,
-  stale_slice,
+  missed_change,
   outdated_leader,
   wrong_sum,
   wrong_bound,

@@ -40,9 +40,9 @@ void add_commands(CLI::App& app, char** argv) {
 
 int main(int argc, char** argv) {
 #ifdef TH_PLANTED
-  // Makes real nodes answer from stale slices, so it is set only to show that a checker notices.
+  // Makes real nodes answer from wrong sums, so it is set only to show that a checker notices.
   // See journal/promise-check.md.
-  if (std::getenv("TALLYHOST_PLANT_STALE_SLICE") != nullptr) th::planted_fault = th::PlantedFault::stale_slice;
+  if (std::getenv("TALLYHOST_PLANT_WRONG_SUM") != nullptr) th::planted_fault = th::PlantedFault::wrong_sum;
 #endif
   return th::run_program(argc, argv, [argv](CLI::App& app) { add_commands(app, argv); });
 }

@@ -23,11 +23,11 @@ Result<NodeConfig> configured_over(const Limits& defaults, const NodeArguments& 
   return config;
 }
 
-// Twice, because two settings choose the defaults that the others override.
+// Twice, because the memory chooses the defaults that the others override.
 Result<NodeConfig> configured(const NodeArguments& arguments) {
-  const NodeConfig plain = TH_TRY(configured_over({.stored_sums_percent = 100}, arguments));
+  const NodeConfig plain = TH_TRY(configured_over({}, arguments));
   const std::uint64_t memory_bytes = plain.memory_bytes != 0 ? plain.memory_bytes : available_memory_bytes();
-  return configured_over(limits_for_memory(memory_bytes, plain.limits.stored_sums_percent == 100), arguments);
+  return configured_over(limits_for_memory(memory_bytes), arguments);
 }
 
 void add_setting(CLI::App& command, const Setting& setting, NodeArguments& arguments) {

@@ -65,7 +65,7 @@ TEST_F(Balance, AFirstMoveIsDroppedIfItsLeadersStayCold) {
     });
   }
   const auto before = bed.catalog().placement;
-  bed.world.run_for(2 * bed.world.limits().slicing_patience);
+  bed.world.run_for(2 * bed.world.limits().sums_patience);
   EXPECT_TRUE(was_announced);
   EXPECT_EQ(bed.catalog().placement, before);
 }

@@ -15,10 +15,10 @@ constexpr Duration kAskAllAfter = 400ms;
 // Small beside the seconds that compiling has taken.
 constexpr Duration kAskAgainAfter = 250ms;
 
-// A host's share of the year takes twice `slicing_patience` beside the peak, and a late deploy is better than a cold
+// A host's share of the year takes twice `sums_patience` beside the peak, and a late deploy is better than a cold
 // one. But one that outlasts either of the other two limits is refused, and its retry would wait in the same way.
-Duration patience_for_slices(const Limits& limits, Duration spent) {
-  return std::min({3 * limits.slicing_patience, limits.compile_timeout - 2 * kAskAgainAfter - spent,
+Duration patience_for_sums(const Limits& limits, Duration spent) {
+  return std::min({3 * limits.sums_patience, limits.compile_timeout - 2 * kAskAgainAfter - spent,
                    limits.unlisted_artifact_life / 4});
 }
 
@@ -29,7 +29,7 @@ class Warming : public std::enable_shared_from_this<Warming> {
         bus_(bus),
         unasked_(std::move(nodes)),
         request_(request),
-        patient_until_(env.loop.now() + patience_for_slices(env.limits, spent)),
+        patient_until_(env.loop.now() + patience_for_sums(env.limits, spent)),
         done_(std::move(done)) {}
 
   void start() {

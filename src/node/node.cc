@@ -15,7 +15,9 @@
 #include "results/earlier_ranges.h"
 #include "results/eraser.h"
 #include "results/result_clock.h"
+#include "shard/host/peers_of_0_8.h"
 #include "shard/host/shard_host.h"
+#include "shard/sums/keeper_protocol.h"
 #include "shard/sums/keeper_succession.h"
 #include "shard/sums/top_auditor.h"
 
@@ -33,6 +35,7 @@ struct Store {
   Bus bus;
   sums::Ahead sums_ahead;
   PartitionStore partitions;
+  std::vector<Job> earlier_jobs;  // That 0.8.0 kept being asked.
   std::unique_ptr<Replicas> replicas;
   std::unique_ptr<Cluster> cluster;
 };
@@ -56,6 +59,7 @@ Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
   };
   if (const Result<> marked = results::mark_earlier_ranges(env.key_values); !marked)
     log::warn("results that left under an earlier release may stay on the disk: {}", marked.error().detail);
+  store->earlier_jobs = TH_TRY(of_0_8::take_over(env.disk));
   store->replicas = TH_TRY(Replicas::open(env, store->bus, make_machine));
   store->cluster = TH_TRY(Cluster::open(env, store->bus, *store->replicas, std::move(options)));
   return store;
@@ -83,7 +87,7 @@ struct Node::Parts {
   Deployer deployer{env, bus, cluster, artifacts};
   sums::Demand demand{env};
   sums::MenuCopy menus{env, bus, replicas, cluster, demand};
-  sums::Succession succession{env, artifacts, menus, sums_keeper};  // It hears of a deploy before the slices do.
+  sums::Succession succession{env, artifacts, menus, sums_keeper};
   ShardHost shard_host{env, bus, replicas, artifacts, cluster};
   sums::Keeper sums_keeper{{env, replicas, cluster, artifacts, shard_host.scheduler(),
                             shard_host.runner().sums().shelf(), demand, menus, store->sums_ahead}};
@@ -102,33 +106,26 @@ struct Node::Parts {
   Api api{env, bus, replicas, cluster, calls, deployer, archiver, api_options};
   Door door{api};
 
-  // Slices and stored sums are both made ahead of a change of leader and of a swap, and both obey a purge.
+  // Stored sums are made ahead of a change of leader and of a swap, and obey a purge.
   void keep_sums() {
     shard_host.runner().sums().attach(demand, [this] { return menus.menu(); });
-    cluster.on_warmth(std::bind_front(&slices::Keeper::is_warm, &shard_host.keeper()));
-    cluster.on_warmth(std::bind_front(&Rehearsal::is_warm, &shard_host.rehearsal()));
-    cluster.on_warmth(std::bind_front(&sums::Keeper::is_warm, &sums_keeper));
-    // Rehearsals would make the stored slices piecemeal, so those come first.
+    succession.inherit(std::move(store->earlier_jobs));
+    cluster.on_warmth([this](PartitionId each) { return !succession.is_inheriting() && sums_keeper.is_warm(each); });
     cluster.on_coming_partitions([this](std::span<const PartitionId> partitions) {
-      const bool awaits_sums = sums_keeper.prepare_to_lead(partitions);
-      return shard_host.keeper().prepare_to_lead(partitions) || awaits_sums ||
-             shard_host.rehearsal().prepare_to_lead(partitions);
+      return sums_keeper.prepare_to_lead(partitions) || (!partitions.empty() && succession.is_inheriting());
     });
     cluster.on_catalog([this, seen = cluster.catalog()]() mutable {
       const std::shared_ptr<const Catalog> before = std::exchange(seen, cluster.catalog());
       for (const auto& [name, table] : before->tables_and_stages()) {
-        if (seen->find_table(name, table->id) != nullptr) continue;
-        shard_host.keeper().forget_table(table->id);
-        succession.forget_stage(table->id);
+        if (seen->find_table(name, table->id) == nullptr) succession.forget_stage(table->id);
       }
     });
-    bus.serve<slices::PrepareSwap>([this](NodeId /*from*/, slices::PrepareSwap swap, Done<bool> reply) {
-      const bool awaits_sums = succession.prepare_swap(swap.table, swap.stage);
-      reply(shard_host.keeper().prepare_swap(swap) || awaits_sums);
+    bus.serve<sums::PrepareSwap>([this](NodeId /*from*/, sums::PrepareSwap swap, Done<bool> reply) {
+      reply(succession.prepare_swap(swap.table, swap.stage));
     });
-    bus.serve<slices::ForgetSlices>([this](NodeId /*from*/, slices::ForgetSlices /*order*/, Done<bool> done) {
-      sums_keeper.purge([this, done = std::move(done)](Result<> purged) mutable {
-        purged ? shard_host.keeper().forget(std::move(done)) : done(std::unexpected(std::move(purged).error()));
+    bus.serve<sums::PurgeSums>([this](NodeId /*from*/, sums::PurgeSums /*order*/, Done<bool> done) {
+      sums_keeper.purge([done = std::move(done)](const Result<>& purged) mutable {
+        purged ? done(true) : done(std::unexpected(purged.error()));
       });
     });
   }

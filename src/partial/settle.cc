@@ -1,5 +1,7 @@
 #include "partial/settle.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/ensure.h"
 #include "partial/windows.h"
 
@@ -32,11 +34,14 @@ Result<std::vector<Bytes>> answer(const Combiner::Shuffle& shuffle, std::span<co
 }
 
 Result<Settled> settle_disclosed(std::span<const Disclosure> hosts, const abi::Budget& budget,
-                                 std::string_view forecast) {
+                                 std::string_view forecast, std::optional<Bytes>* next_forecast) {
   Settled settled;
   std::vector<std::string_view> replies;
   for (const Disclosure& host : hosts) settled.coordinator_bytes += replies.emplace_back(host.reply).size();
   Combiner combiner(budget);
+  const absl::Cleanup tell = [&] {
+    if (next_forecast != nullptr) *next_forecast = combiner.next_forecast();
+  };
   Combiner::Step step = TH_TRY(combiner.start(replies, forecast));
   while (!std::holds_alternative<Combiner::Finished>(step)) {
     const auto* round = std::get_if<Combiner::Round>(&step);
@@ -58,12 +63,13 @@ Result<Settled> settle_disclosed(std::span<const Disclosure> hosts, const abi::B
 
 }  // namespace
 
-Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast) {
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast,
+                       std::optional<Bytes>* next_forecast) {
   if (hosts.size() == 1 && hosts[0].reply.empty()) {
     const Disclosure disclosed = TH_TRY(disclose_together(hosts, {}, 1, budget, forecast));
-    return settle_disclosed({&disclosed, 1}, budget, forecast);
+    return settle_disclosed({&disclosed, 1}, budget, forecast, next_forecast);
   }
-  return settle_disclosed(hosts, budget, forecast);
+  return settle_disclosed(hosts, budget, forecast, next_forecast);
 }
 
 }  // namespace th

@@ -16,6 +16,8 @@ struct Settled {
 };
 
 // Plays the coordinator for hosts that are all in this process: for `tallyhost test`, tests and benchmarks.
-Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast = {});
+// If it fails because the plan has to run again, it sets `next_forecast`, unless that is null.
+Result<Settled> settle(std::span<const Disclosure> hosts, const abi::Budget& budget, std::string_view forecast = {},
+                       std::optional<Bytes>* next_forecast = nullptr);
 
 }  // namespace th

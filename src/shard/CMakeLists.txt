@@ -6,7 +6,6 @@ th_compile_native(${guest}.wasm ${guest}.so sales_wasm)
 target_sources(shard_test PRIVATE ${guest}.so)
 target_compile_definitions(shard_test PRIVATE TH_SALES_NATIVE="${guest}.so")
 
-th_fuzzer(slice_format th_shard)
 th_fuzzer(series th_shard)
 th_fuzzer(top th_shard)
 

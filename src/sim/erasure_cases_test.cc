@@ -70,41 +70,7 @@ TEST_P(Erasure, ARetryThatJoinsTheCallOfADeposedCoordinatorDoesNotGetTheResult) 
   EXPECT_THAT(await(retried), HasStatus(410));
 }
 
-class ErasureOfRecipes : public Erasure {
- protected:
-  void SetUp() override {
-    world.limits().slice_rows = 4;
-    Erasure::SetUp();
-  }
-};
-
-// Recipes hold the values that calls filtered by.
-TEST_P(ErasureOfRecipes, ANodeDoesNotLearnThemAgainFromOneWhosePurgeIsSlow) {
-  constexpr std::int64_t kErased = -0x4142434445464748;
-  const NodeId idle = bed.voters(kGroup)[1];
-  for (std::uint32_t partition = 0; partition < kShape.partitions; ++partition) {
-    const GroupId group = group_of(PartitionId(partition));
-    if (bed.leader(group) == idle) move_leader(group, bed.voters(group)[1]);
-  }
-  const auto holds_it = [&](NodeId node) {
-    return read_file(bed.host(node).disk().files(), "cluster/habits").value_or("").contains(encode(kErased));
-  };
-  for (int i = 0; i < 4; ++i) ASSERT_THAT(call({.least_amount = kErased}), HasStatus(200));
-  ASSERT_TRUE(world.run_until([&] { return holds_it(idle); }, 1min));
-
-  constexpr std::uint16_t kPurgeFiles = 811;
-  hold("purges", [idle](const fake::Packet& it) { return it.kind() == kPurgeFiles && it.to != idle; });
-  auto purged = std::make_shared<std::optional<Reply>>();
-  bed.send(kGateway, {"POST", "/v1/tables/marks/purge"}, 10min, [purged](const Reply& reply) { *purged = reply; });
-  world.run_for(90s);
-  lift("purges");
-  net.release();
-  ASSERT_THAT(await(purged), HasStatus(200));
-  for (const NodeId node : bed.nodes()) EXPECT_FALSE(holds_it(node)) << node.value;
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, Erasure, kScriptSeeds);
-INSTANTIATE_TEST_SUITE_P(Seeds, ErasureOfRecipes, testing::Values(1));
 
 }  // namespace
 }  // namespace th::sim

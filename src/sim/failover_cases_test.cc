@@ -139,44 +139,14 @@ TEST_P(Failover, AFollowerThatWinsByItsLongerLogPassesOnToTheSuccessorUnseen) {
   EXPECT_THAT(call({}, 800ms), HasStatus(200));
 }
 
-TEST_P(Failover, UnderWritesThePlannedSuccessorTakesOverAndHasRehearsed) {
+TEST_P(Failover, UnderWritesThePlannedSuccessorTakesOver) {
   const NodeId host = bed.leader(kGroup);
   const NodeId successor = cluster::plan_successors(*bed.node(host)->cluster().catalog())[kGroup.value];
-  call_for(7s);
-  const Reply metrics = bed.fetch(successor, get("/metrics"));
-  EXPECT_THAT(metrics->body, testing::ContainsRegex("\ntallyhost_rehearsed_orders_total [1-9]"));
+  call_for(2s);
   write();
   bed.host(host).crash();
   EXPECT_THAT(call({}, 800ms), HasStatus(200));
   EXPECT_EQ(bed.leader(kGroup), successor);
-}
-
-TEST_P(Failover, ASuccessorWithCoresToSpareKeepsNoCachesForFewRows) {
-  const NodeId host = bed.leader(kGroup);
-  const NodeId successor = cluster::plan_successors(*bed.node(host)->cluster().catalog())[kGroup.value];
-  lift("reclaim");
-  bed.host(successor).crash();
-  bed.host(successor).pace.cores = 4;
-  restart(successor);
-  ASSERT_TRUE(bed.run_until_healthy(60s));
-  call_for(7s);
-  EXPECT_THAT(bed.fetch(successor, get("/metrics"))->body, testing::HasSubstr("\ntallyhost_rehearsed_orders_total 0"));
-  write();
-  bed.host(host).crash();
-  EXPECT_THAT(call({}, 800ms), HasStatus(200));
-}
-
-TEST_P(Failover, ALeaderRehearsesADeployBeforeItGoesLive) {
-  call_for(2s);
-  const std::uint64_t before = probe_counter("deploy_rehearsed").load();
-  // Only the first guest has a function of rows for these calls.
-  for (const Guest* guest : {&guests().back(), &guests().front()}) {
-    const auto reply = std::make_shared<Reply>();
-    stage.redeploy(*guest, kGateway, [reply](const Reply& given) { *reply = given; });
-    for (int second = 0; second < 10 && !*reply; ++second) call_for(1s);
-    EXPECT_THAT(*reply, testing::Optional(HasStatus(200)));
-  }
-  EXPECT_GT(probe_counter("deploy_rehearsed").load(), before);
 }
 
 TEST_P(Failover, ACrashCostsLessThanTheDeadline) {

@@ -77,7 +77,7 @@ void declare_options(CLI::App& app, Options& options) {
                                                  {"vote_from_old_disk", PlantedFault::vote_from_old_disk},
                                                  {"second_result", PlantedFault::second_result},
                                                  {"no_floor", PlantedFault::no_floor},
-                                                 {"stale_slice", PlantedFault::stale_slice},
+                                                 {"missed_change", PlantedFault::missed_change},
                                                  {"wrong_sum", PlantedFault::wrong_sum},
                                                  {"wrong_bound", PlantedFault::wrong_bound},
                                                  {"outdated_leader", PlantedFault::outdated_leader}};

@@ -124,8 +124,6 @@ void Nemesis::draw_own_limits(NodeId node) {
   shrink_limits(*limits, random_);
   limits->result_retention = bed_.world().limits().result_retention;
   limits->default_budget = bed_.world().limits().default_budget;
-  if (const std::uint32_t percent = bed_.world().limits().stored_sums_percent; percent > 0 && random_.chance(0.8))
-    limits->stored_sums_percent = percent;
   bed_.host(node).own_limits = limits;
 }
 

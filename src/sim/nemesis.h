@@ -57,7 +57,6 @@ class Nemesis {
 
   // nemesis_machines.cc
   void crash();
-  void spoil_slice_files(NodeId node);
   void lose_power();
   void die_in_a_task();
   void black_out();
@@ -114,7 +113,7 @@ class Nemesis {
   bool stopped_ = false;
   bool black_out_armed_ = false;
   bool filtering_ = false;
-  std::map<std::string, Bytes> earlier_slice_files_;  // By path.
+  std::map<std::string, Bytes> earlier_files_;  // By path.
   bool one_away_ = false;
   bool limits_vary_;  // Each process gets limits of its own.
   std::uint64_t destructions_ = 0;

@@ -6,26 +6,11 @@ namespace th::sim {
 void Nemesis::crash() {
   const NodeId node = victim();
   bed_.host(node).crash();
-  spoil_slice_files(node);
   spoil_sums(node);
   keep_down(node, any_span());
 }
 
-// Each is torn, left alone, or replaced by what any replica of its partition had at an earlier crash.
-void Nemesis::spoil_slice_files(NodeId node) {
-  fake::Disk& disk = bed_.host(node).disk();
-  for (const std::string& path : disk.paths("groups/")) {
-    if (!path.ends_with(".slices.derived") && !path.ends_with(".records.derived")) continue;
-    const Bytes present = read_file(disk.files(), path).value_or(Bytes());
-    const Bytes earlier = std::exchange(earlier_slice_files_[path], present);
-    if (random_.chance(0.5)) continue;
-    const Bytes spoilt = earlier.empty() ? present.substr(0, random_.below(present.size() + 1)) : earlier;
-    if (const auto file = disk.files().open(path, FileSystem::Mode::create)) std::ignore = (*file)->write(0, spoilt);
-  }
-}
-
 void Nemesis::spoil_sums(NodeId node) {
-  if (bed_.world().limits().stored_sums_percent == 0) return;
   fake::Disk& disk = bed_.host(node).disk();
   const double share = random_.one_of({0.0, 0.05, 0.5});
   Bytes other;
@@ -37,7 +22,7 @@ void Nemesis::spoil_sums(NodeId node) {
     if (!flipped.empty()) flipped[random_.below(flipped.size())] ^= 1;
     const auto spoilt =
         random_.one_of<Bytes>({flipped, present.substr(0, random_.below(present.size() + 1)),
-                               std::exchange(earlier_slice_files_[path], present), std::exchange(other, present)});
+                               std::exchange(earlier_files_[path], present), std::exchange(other, present)});
     if (random_.chance(0.2)) {
       std::ignore = disk.files().remove(path);
     } else if (const auto file = disk.files().open(path, FileSystem::Mode::update)) {

@@ -55,20 +55,17 @@ void shrink_limits(Limits& limits, fake::Random& random) {
   TH_SHRINK(doubt_host_after, 0.2, 20ms);
   TH_SHRINK(give_up_host_after, 0.2, 120ms);
   TH_SHRINK(scan_slice, 0.3, 0ms);
-  TH_SHRINK(rehearsal_orders, 0.5, 1, 4);
-  TH_SHRINK(slice_rows, 0.8, 2, 8, 64);
+  TH_SHRINK(recent_rows_from_partitions, 0.3, 1, 2);
   limits.compare_reuse_one_in = 1;
   TH_SHRINK(queued_orders, 0.1, 2);
 #undef TH_SHRINK
 }
 
 void draw_stored_sums(Limits& limits, fake::Random random) {
-  if (!random.chance(0.25)) return;
-  limits.stored_sums_percent = random.one_of<std::uint32_t>({50, 100, 100});
+  if (!random.chance(0.5)) return;
   limits.memory_table_rows = random.one_of<std::uint32_t>({2, 2, 16});
   limits.block_rows = random.one_of<std::uint32_t>({8, 8, 64});
-  log::info("limit stored_sums_percent = {}, with memory_table_rows = {} and block_rows = {}",
-            limits.stored_sums_percent, limits.memory_table_rows, limits.block_rows);
+  log::info("limit memory_table_rows = {} and block_rows = {}", limits.memory_table_rows, limits.block_rows);
 }
 
 }  // namespace th::sim

@@ -8,7 +8,7 @@ namespace th::sim {
 // Shrinks some limits, so that a minute with a few hundred rows takes the paths that otherwise need days and gigabytes.
 void shrink_limits(Limits& limits, fake::Random& random);
 
-// In a quarter of the runs, has some or all calls use stored sums, with blocks small enough for them.
+// In half of the runs, makes the blocks small enough for long series of stored sums.
 void draw_stored_sums(Limits& limits, fake::Random random);
 
 }  // namespace th::sim

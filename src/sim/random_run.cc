@@ -55,7 +55,7 @@ class RandomRun {
     stage_.counts["world.messages"] = world_.net().messages_sent();
     std::erase_if(stage_.counts, [](const auto& entry) { return entry.second == 0; });
     if (stage_.counts.contains("reuse.differed"))
-      bed_.verdict().violate("reuse", "a partial from slices or a copy differs from a plain run");
+      bed_.verdict().violate("reuse", "a partial from sums or a running tally differs from a plain run");
     return {bed_.verdict().violation(), bed_.digest(), std::move(stage_.counts)};
   }
 
@@ -99,10 +99,8 @@ class RandomRun {
     every(random_.one_of<Duration>({15s, 5min}), &RandomRun::change_catalog);
     if (random_.chance(0.2)) every(3s, &RandomRun::redeploy);
     every(random_.one_of<Duration>({1s, 3s}), &RandomRun::survey);
-    if (world_.limits().stored_sums_percent > 0) {
-      every(random_.one_of<Duration>({10s, 2min}), &RandomRun::purge);
-      every(random_.one_of<Duration>({2s, 1min}), &RandomRun::spoil_sums);
-    }
+    every(random_.one_of<Duration>({10s, 2min, 2min}), &RandomRun::purge);
+    every(random_.one_of<Duration>({2s, 1min}), &RandomRun::spoil_sums);
     nemesis_.start();
     world_.run_until([this] { return !clean(); }, kFaultyTime);
     suffering_ = false;
@@ -219,7 +217,7 @@ class RandomRun {
     surveyors_.persist(surveyors_.prepare(std::move(question)), 5);
   }
 
-  // A spell of calls that differ only in their filters, which hosts serve from sheets.
+  // A spell of calls that differ only in their filters, which hosts serve from a copy of recent rows.
   void browse() {
     constexpr int kCalls = 16;
     const auto k = random_.one_of<std::size_t>({0, 1, 1});

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "replica/groups.h"
+#include "shard/host/peers_of_0_8.h"
 #include "shard/sums/menu_protocol.h"
 #include "sim/test_script.h"
 
@@ -14,7 +16,6 @@ class StoredSums : public Script {
   static constexpr int kRowsOfAnAccount = 24;
 
   void SetUp() override {
-    world.limits().stored_sums_percent = 100;
     world.limits().block_rows = 8;
     world.limits().memory_table_rows = 4;
     world.limits().compare_reuse_one_in = 1;
@@ -162,7 +163,7 @@ TEST_P(StoredSums, TheyGoWhenTheLimitIsZero) {
   const auto has_files = [&](NodeId node) { return !bed.host(node).disk().paths("sums/").empty(); };
   ask_until_all_have_sums();
   ASSERT_TRUE(std::ranges::any_of(bed.nodes(), has_files));
-  world.limits().stored_sums_percent = 0;
+  world.limits().partial_cache_bytes = 0;
   restart_all();
   world.run_for(15s);
   EXPECT_TRUE(std::ranges::none_of(bed.nodes(), has_files));
@@ -173,17 +174,41 @@ class StoredSumsBeforeTheirLevel : public StoredSums {
   StoredSumsBeforeTheirLevel() { bed.default_release = {"0.8.0", kFirstLevel, kStagingLevel - 1}; }
 };
 
-TEST_P(StoredSumsBeforeTheirLevel, NothingOfThemIsSentOrStored) {
+TEST_P(StoredSumsBeforeTheirLevel, EachHostHasItsOwnMenuAndSendsNothingNew) {
   constexpr std::uint16_t kLastKind = 349;
-  hold("news",
-       [](const fake::Packet& it) { return it.kind() >= sums::ReportUses::kKind.number && it.kind() <= kLastKind; });
+  hold("news", [](const fake::Packet& it) {
+    return it.from != it.to && it.kind() >= sums::ReportUses::kKind.number && it.kind() <= kLastKind;
+  });
   for (int times = 0; times < 5; ++times) ASSERT_THAT(call({.k = 2, .least_amount = kPersonal}), HasStatus(200));
-  world.run_for(1min);
+  ask_until_all_have_sums();
+  const double before = total("sums_orders_total");
+  ASSERT_THAT(call({.k = 2, .least_amount = kPersonal}), HasStatus(200));
+  EXPECT_GT(total("sums_orders_total"), before);
   EXPECT_THAT(net.held(), testing::IsEmpty());
-  for (const NodeId node : bed.nodes()) {
-    EXPECT_THAT(bed.host(node).disk().paths("sums/"), testing::IsEmpty());
-    EXPECT_THAT(bed.host(node).disk().paths("menu/"), testing::IsEmpty());
-  }
+}
+
+TEST_P(StoredSumsBeforeTheirLevel, TheRecipesOf080BecomeTheMenuAndItsFilesGo) {
+  ask_until_all_have_sums();
+  const NodeId host = bed.leader(kGroup);
+  Job job;
+  drop("none", [&](const fake::Packet& it) {
+    if (is<Wave>(it) && !read<Wave>(it)->orders.empty()) job = decode<Job>(read<Wave>(it)->orders[0].job).value();
+    return false;
+  });
+  ASSERT_TRUE(is_served_from_sums());
+  lift("none");
+  std::erase_if(job.inputs.at(0).filters,
+                [](const BoundFilter& filter) { return filter.values != abi::Values(std::vector{kPersonal}); });
+  bed.host(host).crash();
+  FileSystem& disk = bed.host(host).disk().files();
+  const std::string slices = replica::folder_of(kGroup) + "/1.slices.derived";
+  ASSERT_TRUE(disk.remove("menu") && disk.remove("sums") && write_file(disk, slices, "keys"));
+  ASSERT_TRUE(write_sealed(disk, "cluster/habits", 3, encode(std::vector{of_0_8::Recipe{job}})));
+  lift("reclaim");
+  ASSERT_TRUE(bed.start(host) && bed.run_until_healthy(2min));
+  EXPECT_FALSE(read_file(disk, slices) || read_file(disk, "cluster/habits"));
+  ASSERT_TRUE(world.run_until([&] { return bed.leader(kGroup) == host; }, 2min));
+  EXPECT_TRUE(is_served_from_sums());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoredSums, testing::Values(1, 2));

@@ -31,19 +31,17 @@ LIMITS: dict[str, tuple[float, list[object]]] = {
     # The reuse of partials.
     "compare_reuse_one_in": (0.7, [1, 4]),
     "partial_cache_bytes": (0.2, [0, "32KiB", "1MiB"]),
-    "slice_rows": (0.8, [4, 16, 64, 256, 2048]),
+    "recent_rows_from_partitions": (0.4, [1, 2]),
 }
 # A block's strings enter a lexicon if over 256 differ, it has over 16,384 rows, and a long scan reads it.
 WORDY_LIMITS: dict[str, tuple[float, list[object]]] = {
     "memory_table_rows": (1, [17_000]),
     "block_rows": (1, [17_000]),
-    "slice_rows": (0.3, [2048]),
     "row_cache_bytes": (0.3, ["32MiB"]),
 }
-# Only sealed blocks have stored sums, so those come with small ones.
-SUMS_CHANCE = 0.5
+# Only sealed blocks have stored sums, so most seeds have small ones.
+SUMS_CHANCE = 0.75
 SUMS_LIMITS: dict[str, tuple[float, list[object]]] = {
-    "stored_sums_percent": (1, [50, 100]),
     "memory_table_rows": (1, [8, 32, 256]),
     "block_rows": (1, [64, 500, 4096]),
 }

@@ -135,7 +135,7 @@ def draw_rankings(random: Random, schema: Schema, rows: list[Row], for_lexicon: 
     strings = [at for at, column in enumerate(schema.columns) if column.type is Type.STRING]
     key, aggregate = random.choice(random.choice([numbers, strings])), random.choice(list(AGGREGATES))
     value, descending = random.choice(numbers), random.random() < 0.7
-    if for_lexicon:  # Hosts rank by the mean of a column without nulls in one long scan, where others use slices.
+    if for_lexicon:  # Hosts rank by the mean of a column without nulls in one long scan, where others use stored sums.
         key, aggregate, value = KEY, "avg", LABEL
     starts = [row[AXIS] for row in random.sample(rows, min(len(rows), 10 if for_lexicon else 1))]
     rankings = [

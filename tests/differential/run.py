@@ -35,7 +35,7 @@ from .watchdog import LONGEST_STEP_S, SLOWEST_PACE_S_A_TABLE, Watchdog
 STAGES = 9
 STEPS = 60
 SQL_CHANCE = 0.04  # That rankings in SQL come before a step.
-SUMS_CHANCE = 0.08  # That a step for stored sums does, on a cluster that has them.
+SUMS_CHANCE = 0.08  # That a step for stored sums does.
 SUMS_WAIT_S = 0.3  # Usually enough for new sums. Any answer is checked, with or without them.
 # Calls that are sent at once, so that they share waves and find one another's work half done.
 AT_ONCE = 6
@@ -144,7 +144,7 @@ class Run:
                 break
             if self._sql_random.random() < SQL_CHANCE:
                 self._ask_in_sql()
-            if self._target.stores_sums and self._sums_random.random() < SUMS_CHANCE:
+            if self._sums_random.random() < SUMS_CHANCE:
                 weighted(
                     self._sums_random, {self._repeat_sql: 2, self._upset: 2, self._spoil_sums: 2, self._purge: 1}
                 )()
@@ -430,7 +430,7 @@ class Run:
 
     def _spoil_sums(self) -> None:
         self._note("spoil the files of sums")
-        self._target.derived_files.spoil_sums()
+        self._target.derived_files.spoil()
 
     def _purge(self) -> None:
         if self._bring_back is None:

@@ -29,7 +29,8 @@ DEADLINE = "Tallyhost-Deadline-Ms"
 CALL_DEADLINE_MS = 5000
 # Counters that are printed with the total, to show which paths the seeds reached.
 PATH_COUNTERS = re.compile(
-    r"^tallyhost_(\w*(?:partial|cop[yi]|slice|sums|reuse|relay|hand_over|election)\w*)(?<!seconds)_total\S* (\d+)", re.M
+    r"^tallyhost_(\w*(?:partial|cop[yi]|recent|sums|reuse|relay|hand_over|election)\w*)(?<!seconds)_total\S* (\d+)",
+    re.M,
 )
 
 
@@ -100,10 +101,6 @@ class Target:
         self.cluster.cli("restore", backup)
         self.cluster.cli("accept-time")
         shutil.rmtree(backup)
-
-    @property
-    def stores_sums(self) -> bool:
-        return "stored_sums_percent" in self.limits
 
     def grow(self) -> None:
         self.shape["nodes"] += 1

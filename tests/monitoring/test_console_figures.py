@@ -104,13 +104,13 @@ def test_counts_that_a_token_may_not_see_are_not_shown_as_zero(cluster: Cluster,
     assert eventually(lambda: page.text("#writes b")) == "–"  # noqa: RUF001
 
 
-def test_nodes_that_lack_slices_are_listed(cluster: Cluster, page: Browser) -> None:
+def test_nodes_that_lack_sums_are_listed(cluster: Cluster, page: Browser) -> None:
     def cold_replicas() -> list[int]:
         return [node["cold_replicas"] for node in cluster.retrying("GET", "/v1/activity").ok()["nodes"]]
 
     eventually(lambda: cold_replicas() == [0, 0, 0], "three warm nodes")
     sign_in(page, cluster.url(1), cluster.token)
-    eventually(lambda: "has the slices" in page.text("#warmth"), "the note")
+    eventually(lambda: "has the stored sums" in page.text("#warmth"), "the note")
     page.evaluate("""{
       const real = window.fetch;
       window.fetch = async (path, options) => {

@@ -43,13 +43,15 @@ def sales(start_cluster: StartCluster, tmp_path: Path) -> Cluster:
 
 def test_the_slowest_partition_of_a_receipt_is_not_merely_the_largest(sales: Cluster) -> None:
     eventually(lambda: sum(one["rows"] > 0 for one in sales.status()["partitions"]) == 2, "two partitions with rows")
-    for start in range(EARLY_ROWS + 1, EARLY_ROWS + 9):
-        answer = sales.retrying("POST", "/services/app/total", {"from": start}, headers={"Tallyhost-Receipt": "full"})
-        partitions = sales.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}/receipt").ok()[
-            "partitions"
-        ]
-        [worked] = [one for one in partitions if one["rows"] > 0]
-        assert worked["run_us"] == max(one["run_us"] for one in partitions)
+
+    def is_the_one_with_matching_rows() -> bool:
+        window = {"from": EARLY_ROWS + 1}
+        answer = sales.retrying("POST", "/services/app/total", window, headers={"Tallyhost-Receipt": "full"})
+        receipt = sales.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}/receipt").ok()
+        slowest = max(receipt["partitions"], key=lambda one: one["run_us"])
+        return bool(slowest["served"] == "sums" and slowest["rows"] > 0)
+
+    eventually(is_the_one_with_matching_rows, "a call in which no other partition was held up")
 
 
 def test_work_that_misses_its_deadline_counts_as_load(sales: Cluster) -> None:

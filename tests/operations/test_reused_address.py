@@ -30,7 +30,7 @@ def new_node(cluster, folder, port):
 
 
 def test_a_purge_succeeds_after_a_machine_has_come_back_under_a_new_id(start_cluster, tmp_path):
-    cluster = start_cluster(nodes=4, partitions=4, limits={"steady_after": "1s", "slicing_patience": "2s"})
+    cluster = start_cluster(nodes=4, partitions=4, limits={"steady_after": "1s", "sums_patience": "2s"})
     cluster.create_table("t", TABLE)
     cluster.cli("drain", 4)
     cluster.stop(4)

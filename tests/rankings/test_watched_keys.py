@@ -18,7 +18,7 @@ LEADER = 0x1234_5678_9ABC_0000  # The first of the keys.
 LIMITS = {
     "block_rows": 2048,
     "memory_table_rows": 512,
-    "slicing_patience": "2s",  # Audits of the latest rows come as often.
+    "sums_patience": "2s",  # Audits of the latest rows come as often.
     "steady_after": "1s",
 }
 
@@ -110,7 +110,7 @@ def test_tops_stay_exact_and_become_cheap_again(start_cluster: StartCluster, rel
 
 
 def test_an_erased_key_leaves_the_stored_lists(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(partitions=3, limits=LIMITS | {"slicing_patience": "1s"})
+    cluster = start_cluster(partitions=3, limits=LIMITS | {"sums_patience": "1s"})
     ledger = Ledger(cluster)
     whale = LEADER - 1
     ledger.append([row._replace(account=whale) for row in ledger.draw(ROWS // 4)])

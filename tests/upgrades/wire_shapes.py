@@ -11,21 +11,31 @@ from pathlib import Path
 
 RECORDS = Path(__file__).with_name("levels")
 # A node or a command makes these again if it cannot read them, and sends them to no other.
-DERIVED = ("develop::", "slices::Envelope", "slices::StoredSlice", "rows::KeyFile::", "rows::Locator::")
+DERIVED = ("develop::", "rows::KeyFile::", "rows::Locator::")
 # What the programs of a level decode no more. The rest of a level's predecessor must stay, if need be under a new name.
 RETIRED = {
     3: (
+        "AskOrders::",  # The reply, which nodes only give.
         "Correct",  # Requests of commands, which must be of the nodes' release.
         # A mirror of PostgreSQL is copied anew, so these parts of its note are passed over as bytes.
         "follow::PgFingerprint",
         "follow::PgKeySpellings",
         "follow::PgNote::Proof",
         "follow::PgStaleKeys",
+        "slices::Crown",  # These three were of derived files.
+        "slices::Record",
+        "slices::Slice",
         "query::GroupPlan",  # It never left its coordinator.
     )
 }
 RENAMED = {
     3: {
+        "AskOrders": "of_0_8::AskOrders",
+        "AskOrders::Reply": "of_0_8::AskOrders::Reply",
+        "slices::AskRecipes": "of_0_8::AskRecipes",
+        "slices::ForgetSlices": "sums::PurgeSums",
+        "slices::Grain::Memo": "of_0_8::Recipe::Grain",
+        "slices::Recipe": "of_0_8::Recipe",
         "follow::Gaps::Compaction": "follow::Compaction",
         "follow::Note": "follow::TopicNote",
         "follow::RejectedKeys": "follow::TopicNote::UnusedRejects",

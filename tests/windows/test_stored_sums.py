@@ -102,7 +102,7 @@ def test_a_deploy_and_a_swap_wait_for_their_sums(start_cluster: StartCluster, tm
     stage = Stage(table, table.try_to_begin().ok()["stage"], {})
     year.rows = {number: {**row, "amount": row["amount"] + 1} for number, row in year.rows.items()}
     stage.write(list(year.rows.values())).ok()
-    eventually(lambda: not stage.send("POST", "/slices").ok()["preparing"], "the stage's sums")
+    eventually(lambda: not stage.send("POST", "/sums").ok()["preparing"], "the stage's sums")
     stage.swap().ok()
     assert reads_few_rows(year, cluster.ids)
 

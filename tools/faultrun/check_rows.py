@@ -85,7 +85,7 @@ def feature_of(read: Exchange, history: History) -> str | None:
     if read.request.kind == "rows":
         return "expiry" if account_of(read) in history.expiring else None
     if of_the_ledger(read):
-        return "key lists" if '"accounts"' in read.request.body else "slices"
+        return "key lists" if '"accounts"' in read.request.body else "windows"
     return "large answer" if '"pad"' in read.request.body else None
 
 

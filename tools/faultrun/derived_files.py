@@ -1,4 +1,4 @@
-"""Spoils the files of slices, of stored sums and of their menu. They are derived, so no answer may change."""
+"""Spoils the files of stored sums and of their menu. They are derived, so no answer may change."""
 
 import contextlib
 import os
@@ -6,7 +6,6 @@ import random
 import re
 from pathlib import Path
 
-SLICES = re.compile(r".*\.(slices|records)\.derived")
 SUMS = re.compile(r".*/(sums/\d+/\d+|menu)/[^/]+")
 
 
@@ -17,17 +16,9 @@ class DerivedFiles:
         self._earlier: dict[Path, bytes] = {}
 
     def spoil(self) -> None:
-        """While no node runs. A file of slices is torn, put back to what it was at an earlier call, or left alone."""
-        for path in self._find(SLICES):
-            present = path.read_bytes()
-            torn = present[: self._random.randrange(len(present) + 1)]
-            path.write_bytes(self._random.choice([torn, self._earlier.setdefault(path, present), present]))
-        self.spoil_sums()
-
-    def spoil_sums(self) -> None:
         """Also under running nodes. A few files, or half of them, are removed or given other bytes."""
         share, other = self._random.choice([0, 0.02, 0.5]), b""
-        for path in self._find(SUMS):
+        for path in self._find():
             if self._random.random() >= share:
                 continue
             with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
@@ -43,6 +34,6 @@ class DerivedFiles:
                 file.write(spoilt)
                 file.truncate()
 
-    def _find(self, pattern: re.Pattern[str]) -> list[Path]:
+    def _find(self) -> list[Path]:
         paths = (Path(folder, name) for folder, _, names in os.walk(self._folder) for name in names)
-        return sorted(path for path in paths if pattern.fullmatch(str(path)))
+        return sorted(path for path in paths if SUMS.fullmatch(str(path)))

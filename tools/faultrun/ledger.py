@@ -21,7 +21,7 @@ HISTORY_DAYS, SHORT_RETENTION_DAYS, EXPIRING_DAYS, LONG_RETENTION_DAYS = 395, 40
 FILLS = 6
 ACTIONS = {"append": 40, "late": 20, "correct": 20, "move": 8, "delete": 11.5, "erase": 0.5, "update": 12}
 SLIDING_DAYS = (1 / 24, 1, 7, 30, 30, 120, HISTORY_DAYS, 600)
-WHALE_SHARE = 0.03  # Of corrections. Such an amount makes a small shop a leader, and is a slice's extreme.
+WHALE_SHARE = 0.03  # Of corrections. Such an amount makes a small shop a leader, and is a block's extreme.
 POLL_S = 0.5
 
 
@@ -80,7 +80,7 @@ class Bookkeeper(Writer):
         return self._write("POST", "rows?on_conflict=replace", rows)
 
     def _add(self, accounts: list[int], count: int, days_old: tuple[float, float]) -> bool:
-        """One row in ten lies on the stroke of an hour, where slices and calendar windows end."""
+        """One row in ten lies on the stroke of an hour, where calendar windows end."""
         rows = []
         for account in accounts * count:
             self._serial += 1

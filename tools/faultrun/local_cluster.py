@@ -28,9 +28,8 @@ LIMITS = {
     "log_keep_bytes": "8MiB",
     "scrub_interval": "10s",
     "write_id_tick": "2s",
-    # And slices, stored sums, abridged tops and moves of leaders.
-    "slice_rows": "64",
-    "stored_sums_percent": "50",
+    # And copies of recent rows, comparisons with plain runs, and moves of leaders.
+    "recent_rows_from_partitions": "4",
     "compare_reuse_one_in": "16",
     "balance_from_rows": "1",
     "balance_above_percent": "0",

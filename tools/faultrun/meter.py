@@ -10,9 +10,8 @@ STARTED = "process_start_time_seconds"
 ALARMS = ("reuse_differences_total", "broken_assertions_total")
 COUNTERS = (
     "relay_orders_total",
-    "slice_orders_total",
-    "slice_files_read_total",
-    "slice_waits_total",
+    "recent_orders_total",
+    "sums_damage_total",
     "sums_orders_total",
     "sums_steps_total",
     "key_files_made_total",

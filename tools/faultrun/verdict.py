@@ -14,7 +14,7 @@ PROMISES = {
     "P4": "a result counts each account once, in a state that it had",
     "P4 receipt": "a receipt lists each partition once; an epoch has one leader, and is never an outdated one",
     "top-K": "a ranking is exact for the rows that its call counted",
-    "slices": "a call over any window of the ledger is exact and fresh",
+    "windows": "a call over any window of the ledger is exact and fresh",
     "key lists": "so is one with a list of keys",
     "labels": "a tally by a reference table is fresh, and has no row without the label that came before it",
     "swap": "a call or a restore sees one generation of a replaced table whole, and no outdated one",

@@ -135,9 +135,7 @@ function showRanks({ nodes, partitions }) {
     const largest = highest(byRows, (one) => one.rows && one.size_bytes + 1);
     const sizes = largest.map((one) => [one.id, bytes(one.size_bytes), number(one.rows)]);
     const name = `${noun.toLowerCase()}s`;
-    // A host that answers from slices divides its time between its partitions by their rows.
-    const takes = noun === "Node" ? "Functions take" : "Functions take, estimated";
-    find(`#busiest-${name}`).replaceChildren(table([noun, takes], busiest, "No function has just run."));
+    find(`#busiest-${name}`).replaceChildren(table([noun, "Functions take"], busiest, "No function has just run."));
     find(`#largest-${name}`).replaceChildren(table([noun, "Size in files", "Rows"], sizes, "There are no rows."));
   }
 }
@@ -303,8 +301,8 @@ function showRoutes({ services }, called, bounds) {
 
 function showWarmth({ nodes }) {
   const rows = highest(nodes, (node) => node.cold_replicas).map((node) => [node.id, number(node.cold_replicas)]);
-  const warm = "Every node that answers has the slices of the calls that repeat.";
-  find("#warmth").replaceChildren(table(["Node", "Replicas that lack slices"], rows, warm));
+  const warm = "Every node that answers has the stored sums of the calls that repeat.";
+  find("#warmth").replaceChildren(table(["Node", "Replicas that lack stored sums"], rows, warm));
 }
 
 function showActivity(activity, services, cluster) {

@@ -36,9 +36,9 @@ struct Replacement::State {
   }
 
   // So that calls over long windows go on after the swap. The nodes bound the wait.
-  Result<> await_slices(Client& caller) const {
+  Result<> await_sums(Client& caller) const {
     for (Duration pause = 5ms;; pause = std::min<Duration>(2 * pause, 500ms)) {
-      const HttpResponse response = TH_TRY(caller.send_retrying(request("POST", "/slices"), kPatience));
+      const HttpResponse response = TH_TRY(caller.send_retrying(request("POST", "/sums"), kPatience));
       if (!nlohmann::json::parse(response.body).value("preparing", false)) return {};
       std::this_thread::sleep_for(pause);
     }
@@ -90,7 +90,7 @@ Error Replacement::explain(Error error) const {
 }
 
 Result<> Replacement::swap(Client& client) {
-  TH_TRY(state_->await_slices(client));
+  TH_TRY(state_->await_sums(client));
   HttpRequest request = state_->request("POST", "/swap");
   request.headers.emplace_back("idempotency-key", state_->swap_key);
   TH_TRY(client.change(std::move(request), kPatience));

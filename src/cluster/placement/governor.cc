@@ -232,7 +232,7 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
 // gain is large.
 void Governor::give_notice(Moves& moves, const std::vector<Beat>& beats) {
   const Catalog& catalog = *context_.catalog;
-  if (notice_.hold_back(catalog, moves, beats, context_.env.loop.now(), context_.env.limits.slicing_patience)) return;
+  if (notice_.hold_back(catalog, moves, beats, context_.env.loop.now(), context_.env.limits.sums_patience)) return;
   if (!stage_is_optional_ || stages_.empty()) return;
   log::info("the leaders stay, as their successors did not become warm");
   stages_.front() = catalog.placement;

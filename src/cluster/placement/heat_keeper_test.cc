@@ -38,7 +38,7 @@ TEST_F(Rewarming, WarmingThatNeverEndsDelaysReadinessByOnePatience) {
   bed.cluster(leader).on_warmth([](PartitionId) { return false; });
   bed.cluster(leader).on_coming_partitions([](std::span<const PartitionId>) { return true; });
   const auto is_ready = [&] { return bed.cluster(leader).ready(); };
-  EXPECT_FALSE(bed.world.run_until(is_ready, Limits().slicing_patience - 1s));
+  EXPECT_FALSE(bed.world.run_until(is_ready, Limits().sums_patience - 1s));
   EXPECT_TRUE(bed.world.run_until(is_ready, 10s));
 }
 

@@ -6,8 +6,8 @@
 namespace th::cluster {
 
 // Gives notice of planned changes of partitions' leaders, and holds them back until every new leader has warmed up, so
-// that all happen in one moment. Until a host's partitions have stopped changing, it has no use for sheets, and
-// its wide calls cost many times as much. For the catalog's leader.
+// that all happen in one moment. Until a host's partitions have stopped changing, it has no use for its copy of recent
+// rows, and its wide calls cost many times as much. For the catalog's leader.
 class LeaderNotice {
  public:
   // For the next sweep.

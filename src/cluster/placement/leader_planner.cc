@@ -22,8 +22,8 @@ struct Caution {
 };
 constexpr Caution kGuessed{{}, 0.03};
 constexpr Caution kMeasured{{.of_busiest = 1, .price = 1}, 0.08};
-// Where none has more than this many fair shares, a gain takes moves on most hosts, and each of those makes its sheets
-// and sums again. On twelve hosts that took 4 GB, to gain 9% (journal/many-partitions.md).
+// Where none has more than this many fair shares, a gain takes moves on most hosts, and each of those makes its caches
+// again. On twelve hosts that took 4 GB, to gain 9% (journal/many-partitions.md).
 constexpr double kNearlyFair = 1.17;
 
 // These come from the made-up clusters of leader_planner_test.cc, whose speeds wander as those of virtual machines do.
@@ -31,7 +31,7 @@ constexpr double kNearlyFair = 1.17;
 constexpr unsigned kLeastWindows = 3;  // The fewest that have a median.
 constexpr unsigned kMostColdWindows =
     75;  // Cold caches say nothing of the load to come, unless they stay so for 5 min.
-// A busy host took nine minutes for the slices of the year that it follows. Longer than this, waiting is of no use.
+// A busy host took nine minutes for the sums of the year that it follows. Longer than this, waiting is of no use.
 constexpr unsigned kMostWindowsToWarm = 3 * kMostColdWindows;
 // After a move, the next must gain this much more, or the leaders would chase the machines' wandering. Made-up hosts
 // did that with 0.18. Among 52 virtual machines, a move for 35% only cost calls, and one for 46% was needed.

@@ -169,7 +169,7 @@ bool Steward::is_missed_nowhere() const {
 bool Steward::has_caught_up() {
   if (caught_up_ || !holds_its_groups() || !is_missed_nowhere() || loading_ || !stocked_) return caught_up_;
   const Instant now = context_.env.loop.now();
-  if (!warm_by_) warm_by_ = now + context_.env.limits.slicing_patience;
+  if (!warm_by_) warm_by_ = now + context_.env.limits.sums_patience;
   return caught_up_ = warm() || now >= *warm_by_;
 }
 
@@ -235,7 +235,7 @@ void Steward::update_cold() {
   for (auto& [is_warm, cold_until] : caches_) {
     std::erase_if(cold_until, [this](const auto& each) { return !context_.replicas.machine(each.first); });
     for (const GroupId group : settled) {
-      Instant& until = cold_until.try_emplace(group, now + context_.env.limits.slicing_patience).first->second;
+      Instant& until = cold_until.try_emplace(group, now + context_.env.limits.sums_patience).first->second;
       if (now < until && context_.replicas.status(group)->caught_up && is_warm(partition_of(group))) until = now;
       cold_ |= now < until;
     }

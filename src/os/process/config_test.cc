@@ -127,10 +127,9 @@ TEST(LimitTable, EveryDefaultCanBeSetAsItIsShownWhateverTheMemory) {
 
 TEST(LimitTable, CachesFollowTheMemory) {
   EXPECT_EQ(list_limits(limits_for_memory(4_GiB)), list_limits({}));
-  EXPECT_EQ(limits_for_memory(1_GiB).row_cache_bytes, 256_MiB);
+  EXPECT_EQ(limits_for_memory(1_GiB).row_cache_bytes, 96_MiB);
   EXPECT_EQ(limits_for_memory(1_GiB).new_rows_bytes, Limits().new_rows_bytes / 4);
-  EXPECT_EQ(limits_for_memory(64_GiB).row_cache_bytes, 16_GiB);
-  EXPECT_EQ(limits_for_memory(8_GiB, /*reads_stored_sums=*/true).row_cache_bytes, 768_MiB);
+  EXPECT_EQ(limits_for_memory(64_GiB).row_cache_bytes, 6_GiB);
   EXPECT_EQ(limits_for_memory(64_GiB).new_rows_bytes, Limits().new_rows_bytes);
 }
 

@@ -26,9 +26,10 @@ constexpr std::array<Unit, 1> kNoUnit{{{"", 1}}};
 constexpr Duration kLongestPeriod = 100 * 365 * 24h;
 
 // Earlier releases had these, so a node still starts with them in its file.
-constexpr auto kRetiredLimits = std::to_array<std::string_view>(
-    {"backlog_percent", "burst_backlog_percent", "wave_gap_per_host", "wave_spacing", "longest_wave_gap",
-     "slowest_wave_gap", "relay_turn", "trial_rows", "audited_rows"});
+constexpr auto kRetiredLimits =
+    std::to_array<std::string_view>({"backlog_percent", "burst_backlog_percent", "wave_gap_per_host", "wave_spacing",
+                                     "longest_wave_gap", "slowest_wave_gap", "relay_turn", "trial_rows", "audited_rows",
+                                     "slice_rows", "rehearsal_percent", "rehearsal_orders"});
 
 template <class Struct>
 inline constexpr Struct kSample{};
@@ -127,11 +128,10 @@ Result<std::uint64_t> parse_size(std::string_view text) {
   return fail(Code::bad_request, "config", "'{}' is not a size such as 512MiB or 4GiB", text);
 }
 
-Limits limits_for_memory(std::uint64_t memory_bytes, bool reads_stored_sums) {
+Limits limits_for_memory(std::uint64_t memory_bytes) {
   constexpr std::uint64_t kUsualMiB = 4_GiB / 1_MiB;
   const std::uint64_t memory_mib = std::max<std::uint64_t>(memory_bytes / 1_MiB, kUsualMiB / 16);
-  Limits limits{.stored_sums_percent = reads_stored_sums ? 100U : 0U};
-  if (reads_stored_sums) limits.row_cache_bytes = 384_MiB;
+  Limits limits;
   limits.row_cache_bytes = limits.row_cache_bytes / kUsualMiB * memory_mib / 1_MiB * 1_MiB;
   const auto shrink = [mib = std::min(memory_mib, kUsualMiB)](auto&... sizes) {
     ((sizes = sizes / kUsualMiB * mib / 1_MiB * 1_MiB), ...);
@@ -148,6 +148,7 @@ Limits limits_for_memory(std::uint64_t memory_bytes, bool reads_stored_sums) {
 }
 
 Result<> set_limit(Limits& limits, std::string_view name, std::string_view value) {
+  if (name == "slicing_patience") name = "sums_patience";  // As earlier releases call it.
   if (contains(kRetiredLimits, name)) {
     log::warn("the limit {} no longer has any effect", name);
     return {};

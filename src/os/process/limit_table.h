@@ -15,7 +15,7 @@ Result<std::uint64_t> parse_size(std::string_view text);
 // The defaults of a node that may use this much memory. The row cache is a quarter of it, and below 4 GiB the other
 // caches and buffers shrink in proportion. Stored sums and their edges are used where they lie, so a node that reads
 // nothing else leaves most of that quarter to the page cache.
-Limits limits_for_memory(std::uint64_t memory_bytes, bool reads_stored_sums = false);
+Limits limits_for_memory(std::uint64_t memory_bytes);
 
 Result<> set_limit(Limits& limits, std::string_view name, std::string_view value);
 // As given to --set: NAME=VALUE.

@@ -31,6 +31,8 @@ constexpr std::uint64_t kJoinedFromOneIn = 8;
 // A scan that may be waiting for the memory of its own order's windows gives up at this pause.
 constexpr Duration kLongestPauseIfCrowded = 400ms;
 
+bool is_composite(const Job& job) { return !job.windows.empty() || !job.orderings.empty() || !job.references.empty(); }
+
 // The stretch of the order column that an order reads, and about how many rows lie in one unit of it.
 struct Extent {
   rows::Range orders;
@@ -80,12 +82,21 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
         references_(std::exchange(part_.job.references, {})),
         windows_(std::exchange(part_.job.windows, {})) {}
 
+  // For a simple order that suits a RunningOrder.
+  void start_running() {
+    ranks_ = std::exchange(part_.job.ranks, {});
+    windows_.emplace_back(1);
+    part_.job.budget = budget_on_host(budget_);
+    follow_anew();
+  }
+
   void start() {
     part_.exact_versions |= windows_.size() > 1 || !references_.empty();
     if (windows_.empty()) windows_.emplace_back(part_.job.inputs.size());
     if (!part_.job.latest_by && !(orderings_.empty() && references_.empty())) {
       part_.job.budget = budget_on_host(budget_);
-      if ((following_ = owner_.runner_.slicer().follow(part_, windows_))) return follow();
+      const bool keeps_all = std::ranges::all_of(part_.job.ranks, [](abi::Rank rank) { return rank == abi::Rank(); });
+      if (keeps_all && running::RunningOrder::suits(owner_.env_.limits, part_)) return follow_anew();
     }
     read_labels();
     if (!part_.job.latest_by) return run_windows();
@@ -127,34 +138,51 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     return {std::unexpected(std::move(error)), std::vector<CoveredDetail>(part_.shards.size())};
   }
 
+  void follow_anew() {
+    running_order_ = std::make_unique<running::RunningOrder>(owner_.env_, owner_.runner_.timelines(), part_, windows_);
+    follow();
+  }
+
   // Most orders end with this one task.
   void follow() {
     const auto move = [this]() -> std::optional<Outcome> {
       const Instant start = loop_.now();
       if (part_.is_withdrawn() || start >= part_.deadline)
         return failure({Code::deadline, "slow_partitions", "the deadline passed in the queue"});
-      Result<bool> follows = following_->move(part_);
+      Result<bool> follows = running_order_->move(part_);
       if (!follows) return failure(std::move(follows).error());
-      if (!*follows) following_.reset();
-      if (!*follows || following_->partial() == nullptr || !references_.empty()) return std::nullopt;
+      is_newer_ = is_newer_ || running_order_->is_newer();
+      if (!*follows) running_order_.reset();
+      if (!*follows || running_order_->partial() == nullptr || !references_.empty()) return std::nullopt;
       return join(start);
     };
     on_worker(Scheduler::Place::back, move,
               [this](std::optional<Outcome> outcome) { outcome ? finish(*std::move(outcome)) : go_on(); });
   }
 
+  // A simple order as it came, but perhaps on later versions. That outcome stands.
+  void scan_simply() {
+    OrderRun::Setup setup = part_;
+    setup.job.ranks = *ranks_;
+    setup.job.budget = budget_;
+    setup.order.sources = sources_;
+    running_order_.reset();
+    owner_.runner_.scan(std::move(setup), std::bind_front(&Run::conclude, shared_from_this()));
+  }
+
   void go_on() {
-    const bool makes = following_ && following_->partial() == nullptr;
+    if (ranks_ && !running_order_) return scan_simply();
+    const bool makes = running_order_ && running_order_->partial() == nullptr;
     if (makes) {
-      const auto [making, is_first] = owner_.making_.try_emplace(following_->name());
+      const auto [making, is_first] = owner_.making_.try_emplace(running_order_->name());
       if (!is_first && waits_++ < kMostWaits) {
-        TH_PROBE("following.waited");
+        TH_PROBE("running.waited");
         return making->second.push_back([self = shared_from_this()] { self->follow(); });
       }
       if (is_first) making_ = making->first;
     }
     read_labels();
-    if (makes || !following_) return run_windows();
+    if (makes || !running_order_) return run_windows();
     if (running_ == 0) on_outcomes();
   }
 
@@ -200,22 +228,21 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   OrderRun::Setup order_of(std::size_t window) const {
     OrderRun::Setup setup = part_;
     setup.job.narrow_to(windows_[window]);
-    setup.counted = following_ != nullptr;
+    setup.counted = running_order_ != nullptr;
     if (room_.may_crowd_out_scan()) setup.longest_memory_pause = kLongestPauseIfCrowded;
     return setup;
   }
 
   // A small tally may have stored sums.
   void sum_or_scan(std::size_t window) {
-    sums::SumRunner& sums = owner_.runner_.sums();
     OrderRun::Setup setup = order_of(window);
     Fn<void(Outcome)> done = std::bind_front(&Run::on_outcome, shared_from_this(), window);
-    if (!sums.draws(setup)) return scan(window, std::move(done));
+    if (ranks_) return scan(window, std::move(done));
     done = owner_.comparison_.watch(setup, std::move(done));
     auto scans = [self = shared_from_this(), window](const OrderRun::Setup& /*setup*/, Fn<void(Outcome)> then) {
       self->scan(window, std::move(then));
     };
-    sums.run(std::move(setup), std::move(done), std::move(scans));
+    owner_.runner_.sums().run(std::move(setup), std::move(done), std::move(scans));
   }
 
   // After a cap or a trap, the outcome of a plain run stands.
@@ -226,12 +253,15 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       setup.withdrawn = nullptr;
     }
     auto on_scanned = [self = shared_from_this(), window, done = std::move(done)](Outcome outcome) mutable {
-      if (outcome.disclosure || outcome.disclosure.error().code == Code::internal) return done(std::move(outcome));
+      if (outcome.disclosure) return done(std::move(outcome));
+      const Error& error = outcome.disclosure.error();
+      if (self->ranks_ && error.code == Code::budget) self->running_order_->rest();
+      if (self->ranks_ || error.code == Code::internal) return done(std::move(outcome));
       OrderRun::Setup again = self->order_of(window);
       again.plain = true;
       self->run(std::move(again), std::move(done));
     };
-    following_->scan(window, owner_.scheduler_, std::move(setup), std::move(on_scanned));
+    running_order_->scan(window, owner_.scheduler_, std::move(setup), std::move(on_scanned));
   }
 
   void drop_windows() {
@@ -249,7 +279,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     outcomes_.resize(windows_.size() > kMostWindowsAtOnce ? first + 1 : windows_.size());
     running_ += outcomes_.size() - first;
     for (std::size_t window = first; window < outcomes_.size(); ++window) {
-      if (following_ && !following_->is_for_slices(window)) {
+      if (running_order_) {
         sum_or_scan(window);
       } else {
         run(order_of(window), std::bind_front(&Run::on_outcome, shared_from_this(), window));
@@ -330,11 +360,17 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   void finish(Outcome outcome) {
+    const bool may_scan = ranks_ && !outcome.disclosure && outcome.disclosure.error().code != Code::internal;
+    may_scan ? scan_simply() : conclude(std::move(outcome));
+  }
+
+  void conclude(Outcome outcome) {
+    outcome.newer |= is_newer_;
     room_.release();
     for (const Reading& reading : readings_) {
       if (const auto& piece = labellings_[reading.labelling].own) owner_.pieces_.add(reading.setup, piece);
     }
-    if (outcome.disclosure && following_ && outcomes_.empty()) offer_for_comparison();
+    if (outcome.disclosure && running_order_ && outcomes_.empty() && !ranks_) offer_for_comparison();
     if (making_) {
       auto waiting = owner_.making_.extract(*making_);
       for (Task& task : waiting.mapped()) task();
@@ -345,7 +381,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   void offer_for_comparison() {
     if (owner_.env_.limits.compare_reuse_one_in == 0) return;
     for (std::size_t window = 0; window < windows_.size(); ++window) {
-      Result<Partial> partial = following_->partial()->window(window);
+      Result<Partial> partial = running_order_->partial()->window(window);
       if (!partial) return;
       owner_.comparison_.watch(order_of(window), [](Outcome /*outcome*/) {})(
           {.disclosure = std::move(*partial).disclose(kUndisclosed, budget_), .reused = true});
@@ -367,11 +403,13 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     for (Reading& reading : readings_) {
       labellings_[reading.labelling].own = TH_TRY(LabelPiece::of(TH_TRY(std::move(reading.read)).kept->listed()));
     }
-    if (following_) {
+    if (running_order_) {
       std::vector<std::shared_ptr<const Tallies>> counted;
       for (const Disclosure& partial : partials) counted.push_back(partial.kept->listed());
-      if (!counted.empty()) TH_TRY(following_->keep(counted, rows));
-      return following_->partial()->disclose({orderings_, &labellings_}, sources_, budget_);
+      if (!counted.empty()) TH_TRY(running_order_->keep(counted, rows));
+      if (ranks_)
+        return TH_TRY(running_order_->ranked(*ranks_, budget_)).disclose(sources_, budget_, part_.job.forecast);
+      return running_order_->partial()->disclose({orderings_, &labellings_}, sources_, budget_);
     }
     // A host without rows has to name its pieces too, which it does under their tallies.
     if (!labellings_.empty() && partials[0].kept->listed()->views().empty()) {
@@ -391,7 +429,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       if (outcome.disclosure->kept) partials.push_back(*std::move(outcome.disclosure));
       for (const CoveredDetail& detail : outcome.details) rows += detail.rows;
     }
-    Outcome all = outcomes_.empty() ? following_->outcome(worked_ + (loop_.now() - start)) : std::move(outcomes_[0]);
+    Outcome all =
+        outcomes_.empty() ? running_order_->outcome(worked_ + (loop_.now() - start)) : std::move(outcomes_[0]);
     for (const Outcome& outcome : outcomes_ | std::views::drop(1)) {
       all.cached_rows += outcome.cached_rows;
       for (std::size_t shard = 0; shard < all.details.size(); ++shard) {
@@ -415,9 +454,11 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   const std::vector<Job::Reference> references_;
   std::vector<Job::Window> windows_;
 
-  std::unique_ptr<slices::Following> following_;   // May be null.
-  std::optional<slices::Following::Name> making_;  // If others wait for this order.
+  std::unique_ptr<running::RunningOrder> running_order_;  // May be null.
+  std::optional<running::RunningOrder::Name> making_;     // If others wait for this order.
   int waits_ = 0;
+  bool is_newer_ = false;
+  std::optional<std::vector<abi::Rank>> ranks_;  // Of a simple order. Its running partial keeps all keys.
 
   std::vector<Outcome> outcomes_;  // By window, of those that have started.
   std::size_t in_first_ = 1;  // The first has the tallies of this many windows, and the others among those have none.
@@ -433,7 +474,16 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
 };
 
 void CompositeRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  std::make_shared<Run>(*this, std::move(setup), std::move(done))->start();
+  if (is_composite(setup.job)) return std::make_shared<Run>(*this, std::move(setup), std::move(done))->start();
+  done = comparison_.watch(setup, std::move(done));
+  if (setup.plain) return runner_.scan(std::move(setup), std::move(done));
+  runner_.sums().run(std::move(setup), std::move(done), std::bind_front(&CompositeRunner::run_without_sums, this));
+}
+
+void CompositeRunner::run_without_sums(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  if (setup.served != Served::too_costly || !running::RunningOrder::suits(env_.limits, setup))
+    return runner_.scan(std::move(setup), std::move(done));
+  std::make_shared<Run>(*this, std::move(setup), std::move(done))->start_running();
 }
 
 }  // namespace th

@@ -4,25 +4,25 @@
 #include "shard/host/own_pieces.h"
 #include "shard/host/window_room.h"
 #include "shard/run/reuse_comparison.h"
+#include "shard/running/running_order.h"
 
 namespace th {
 
-inline bool is_composite(const Job& job) {
-  return !job.windows.empty() || !job.orderings.empty() || !job.references.empty();
-}
-
 // Runs an order whose job has windows, orderings or references as simple orders over the same versions, which know of
 // none of those: one for each window and each reference, or for Job::latest_by ever longer ones until they hold enough
-// rows. It then discloses their partials as one. If it can move a partial that it kept (slices::Following), the windows
-// need no orders. Loop thread only.
+// rows. It then discloses their partials as one. If it can move a partial that it kept (running::RunningOrder), the
+// windows need no orders. It tries that too for a simple order whose tallies are too large for stored sums. Loop thread
+// only.
 class CompositeRunner {
  public:
   // All outlive it.
   CompositeRunner(Env& env, Scheduler& scheduler, OrderRunner& runner, ReuseComparison& comparison)
       : env_(env), scheduler_(scheduler), runner_(runner), comparison_(comparison) {}
 
-  // Calls `done` on the loop, later.
+  // Takes any order. Calls `done` on the loop, later.
   void run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
+  // The same for a simple order that stored sums have turned away, for the reason in Setup::served.
+  void run_without_sums(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
 
  private:
   class Run;
@@ -34,7 +34,7 @@ class CompositeRunner {
   OwnPieces pieces_;
   const WindowRoom::Holders holders_ = std::make_shared<std::monostate>();
   // The running partials that are being made, and what waits for each.
-  std::map<slices::Following::Name, std::vector<Task>> making_;
+  std::map<running::RunningOrder::Name, std::vector<Task>> making_;
 };
 
 }  // namespace th

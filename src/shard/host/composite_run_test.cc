@@ -80,7 +80,7 @@ TEST(CompositeRun, ATallyAndItsLabelsAreOfOneSnapshotThoughALaterOrderRanFirst) 
     for (int order = 0; order < 3; ++order) composites.answer(job, host.versions(), /*plain=*/false);
 
     const Composites::Answer got = composites.answer(job, earlier, /*plain=*/false);
-    EXPECT_TRUE(got.reused);
+    EXPECT_EQ(got.reused, !wants_receipt);
     EXPECT_EQ(got.newer, !wants_receipt);
     EXPECT_EQ(got.partial, composites.answer(job, got.newer ? host.versions() : earlier, /*plain=*/true).partial);
   }
@@ -90,7 +90,6 @@ TEST(CompositeRun, WindowsThatAreFollowedGiveWhatTheirRowsDo) {
   const auto before = probe_counts();
   for (std::uint64_t seed = 0; seed < 16; ++seed) {
     Host host(seed);
-    host.world().limits().slice_rows = host.random().one_of<std::uint32_t>({4, 64, 4096, 262144});
     Composites composites{host};
     const std::uint32_t route = std::array{kMixed, kNames, kViaItself, kHighs}[seed % 4];
     const bool may_share_orders = route != kViaItself;  // An order has only one label.
@@ -114,8 +113,28 @@ TEST(CompositeRun, WindowsThatAreFollowedGiveWhatTheirRowsDo) {
       ASSERT_EQ(got.rows, expected.rows) << "seed " << seed << ", step " << step;
     }
   }
-  for (const char* probe : {"following.moved", "running_tally.patched", "running_tally.rebased"})
+  for (const char* probe : {"running.moved", "running_tally.patched", "running_tally.rebased"})
     EXPECT_GT(probe_counts()[probe], (before.contains(probe) ? before.at(probe) : 0) + 20) << probe;
+}
+
+TEST(CompositeRun, ASimpleOrderThatIsTooCostlyForSumsKeepsARunningTallyWithinItsCaps) {
+  const std::uint64_t moves_before = probe_counter("running.moved");
+  for (std::uint32_t seed = 0; seed < 10; ++seed) {
+    Host host(seed);
+    Composites composites{host};
+    for (int step = 0; step < 30; ++step) {
+      for (std::int64_t rows = host.below(8); rows > 0; --rows) host.insert(host.below(100));
+      host.erase(host.below(host.clock()));
+      Job job = Host::job_for(seed % 5, fmt::format(R"("k":{},"from":{})", 1 + host.below(50), 3 * step));
+      if (step % 10 == 9) job.budget.keys = 100;
+      OrderRun::Setup setup = host.setup_for(job, host.versions());
+      setup.served = Served::too_costly;
+      const auto outcome = host.world().await<OrderRun::Outcome>(
+          [&](auto done) { composites.runner.run_without_sums(std::move(setup), done); });
+      ASSERT_TRUE(Host::seen(outcome, job).partial == host.plain_partial(job)) << "seed " << seed << ", step " << step;
+    }
+  }
+  EXPECT_GT(probe_counter("running.moved"), moves_before + 100);
 }
 
 TEST(CompositeRun, WindowsThatAreJoinedEarlyGiveTheSameAnswer) {

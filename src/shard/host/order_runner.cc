@@ -14,27 +14,25 @@ constexpr Duration kGuessWithKeys = 20us;
 
 }  // namespace
 
-OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, slices::Slicer::Versions versions)
+OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, timeline::Timelines::Versions versions)
     : env_(env),
       scheduler_(scheduler),
-      slicer_(env, scheduler, std::move(versions), std::bind_front(&OrderRunner::run_on_partitions, this)),
-      sums_(env, scheduler) {}
+      timelines_(env, scheduler, std::move(versions)),
+      sums_(env, scheduler, &recent_) {}
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
-  if (dear_costs_.size() > kRememberedCosts) dear_costs_.clear();
-  if (warming_.size() > kRememberedCosts) warming_.clear();
-  if (setup.plain) return run_on_partitions(std::move(setup), std::move(done));
-  if (!sums_.draws(setup)) return slicer_.run(std::move(setup), std::move(done));
-  const bool is_rehearsal = setup.job.flow == slices::kUpkeepFlow;
-  sums_.run(std::move(setup), std::move(done), std::bind_front(&OrderRunner::run_on_partitions, this), is_rehearsal);
+  if (setup.plain) return scan(std::move(setup), std::move(done));
+  sums_.run(std::move(setup), std::move(done), std::bind_front(&OrderRunner::scan, this));
 }
 
 Duration OrderRunner::expected(const OrderRun::Setup& setup, Way way) {
   return std::chrono::ceil<Duration>(shard_costs_[{setup.job.flow, way}].get() * setup.shards.size());
 }
 
-void OrderRunner::run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+void OrderRunner::scan(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  if (shard_costs_.size() > kRememberedCosts) shard_costs_.clear();
+  if (dear_costs_.size() > kRememberedCosts) dear_costs_.clear();
+  if (warming_.size() > kRememberedCosts) warming_.clear();
   const bool looks_up = setup.order.targets.keys || setup.served == Served::index;
   const Way way = setup.plain ? Way::plain : looks_up ? Way::keys : Way::all_rows;
   setup.guessed = !shard_costs_[{setup.job.flow, way}].measured();

@@ -4,31 +4,34 @@
 #include <set>
 
 #include "shard/host/cost_estimate.h"
+#include "shard/recent/recent_rows.h"
 #include "shard/sums/sum_runner.h"
-#include "shard/tree/slicer.h"
+#include "shard/timeline/timelines.h"
 
 namespace th {
 
-// Runs each order the cheaper way that gives the same outcome: from stored sums or slices, or on all the rows of its
-// partitions. Loop thread only.
+// Runs each order the cheaper way that gives the same outcome: from stored sums, or on all the rows of its partitions.
+// Loop thread only.
 class OrderRunner {
  public:
-  OrderRunner(Env& env, Scheduler& scheduler, slices::Slicer::Versions versions);
+  OrderRunner(Env& env, Scheduler& scheduler, timeline::Timelines::Versions versions);
 
-  // Fills in `expected`. Calls `done` on the loop, later.
+  // Both call `done` on the loop, later.
   void run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
-  slices::Slicer& slicer() { return slicer_; }
+  // On all its rows. Fills in `expected`.
+  void scan(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
+  timeline::Timelines& timelines() { return timelines_; }
   sums::SumRunner& sums() { return sums_; }
 
  private:
   enum class Way : std::uint8_t { all_rows, keys, plain };
 
-  void run_on_partitions(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);
   Duration expected(const OrderRun::Setup& setup, Way way);
 
   Env& env_;
   Scheduler& scheduler_;
-  slices::Slicer slicer_;
+  timeline::Timelines timelines_;
+  recent::RecentRows recent_{env_, timelines_};
   sums::SumRunner sums_;
   std::map<std::pair<FlowId, Way>, CostEstimate> shard_costs_;
   std::map<FlowId, Duration> dear_costs_;

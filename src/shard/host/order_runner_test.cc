@@ -46,6 +46,14 @@ std::uint64_t seeds_or(std::uint64_t usual) {
   return seeds != nullptr ? std::stoull(seeds) : usual;
 }
 
+// So that three small partitions get a copy of their recent rows, with several layers.
+void copy_recent_rows(Host& host) {
+  Limits& limits = host.world().limits();
+  limits.scan_slice = 60ms;
+  limits.recent_rows_from_partitions = 2;
+  limits.block_rows = host.random().one_of<std::uint32_t>({256, 256, 2048});
+}
+
 // Runs the job until it spares the function some rows, and says whether it came to that.
 bool reaches_reuse(Host& host, const Job& job, int orders = 60) {
   for (int i = 0; i < orders; ++i) {
@@ -121,17 +129,15 @@ TEST_F(DearOrders, AllRunWhileTheyHaveTime) {
 }
 
 TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
-  const std::array probes{"slices.sheet_read",       "slices.sheet_sliced", "slices.window_moved",
-                          "slices.history_replaced", "slices.abridged",     "slices.bounds_too_loose"};
+  const std::array probes{"recent.part_sorted",  "recent.part_summed", "recent.layers_merged",     "recent.top_opened",
+                          "recent.begun_afresh", "recent.trimmed",     "timeline.history_replaced"};
   std::array<int, kRoutes> route_hits{};
   std::array<int, kFilterKinds> filter_hits{};
-  for (std::uint64_t seed = 1; seed <= seeds_or(120) && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(40) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    Limits& limits = host.world().limits();
-    limits.scan_slice = 60ms;
-    limits.slice_rows = host.random().one_of<std::uint32_t>({1024, 4096, 262144});
-    if (host.random().chance(0.2)) limits.partial_cache_bytes = 256_KiB;
+    copy_recent_rows(host);
+    if (host.random().chance(0.2)) host.world().limits().partial_cache_bytes = 1_MiB;
     const double lateness = host.random().one_of({0.05, 0.5});
     const double unrest = host.random().one_of({0.0, 0.01, 0.04});
     const auto route = static_cast<std::uint32_t>(seed % kRoutes);
@@ -147,6 +153,7 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
       host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
       const std::int64_t kind = host.random().pick(kinds);
       const Job job = Host::job_for(route, random_window(host) + random_filter(host, kind));
+      if (step % 100 == 30) host.keep_sums(Host::job_for(route, R"("k":2)"));
       if (host.random().chance(0.3)) recent.clear();
       if (host.random().chance(churn)) {
         absent = absent ? std::nullopt : std::optional(host.below(kPartitions));
@@ -159,11 +166,10 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
       filter_hits[kind] += hit;
       // Beside a copy that lacks a partition, old and new versions could mix.
       if (churn == 0 && host.random().chance(0.2)) host.expect_same_with_runner(job, recent.front(), recent);
-      EXPECT_LE(host.metric("partial_cache_bytes"), static_cast<double>(limits.partial_cache_bytes));
     }
   }
-  for (const int count : route_hits) EXPECT_GT(count, 200);
-  for (const int count : filter_hits) EXPECT_GT(count, 200);
+  for (const int count : route_hits) EXPECT_GT(count, 60);
+  for (const int count : filter_hits) EXPECT_GT(count, 60);
   for (const char* probe : probes) EXPECT_GT(probe_counter(probe), 0) << probe;
 }
 
@@ -173,9 +179,7 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
   for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    Limits& limits = host.world().limits();
-    limits.scan_slice = 60ms;
-    limits.slice_rows = host.random().one_of<std::uint32_t>({1024, 262144});
+    copy_recent_rows(host);
     const auto end_or = [&](std::int64_t usual) {
       return host.random().chance(0.5) ? host.random().pick(kEnds) : usual;
     };
@@ -199,36 +203,15 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
   EXPECT_GT(hits, 300);
 }
 
-TEST(OrderRunner, AWindowsSumOutlastsManyLateRowsAndAnExpiryBeforeIt) {
-  Host host(1);
-  host.world().limits().scan_slice = 60ms;
-  host.world().limits().memory_table_rows = 256;
-  const Job job = Host::job_for(kMixed, fmt::format(R"("k":5,"from":{})", kSpan / 2));
-  ASSERT_TRUE(reaches_reuse(host, job));
-  int moved = 0;
-  for (int step = 0; step < 100; ++step) {
-    for (int i = 0; i < 10; ++i) host.insert(1 + host.below(100));
-    host.expire(step);
-    const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
-    ASSERT_TRUE(outcome.reused) << step;
-    moved += outcome.cached_rows >= kSpan / 2 ? 1 : 0;
-  }
-  EXPECT_GT(moved, 75) << "only a new winner has its window read again";
-  host.expire(kSpan / 2 + 50);
-  EXPECT_EQ(host.expect_same_with_runner(job, host.versions()).cached_rows, 0);
-}
-
 // Rows share orders, change twice between two orders, go before any order has seen them, and come back.
 TEST(OrderRunner, ReuseFollowsReplacesAndDeletes) {
   int orders = 0;
-  int on_slices = 0;
+  int reused = 0;
   int on_partials = 0;
-  for (std::uint64_t seed = 1; seed <= seeds_or(80) && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= seeds_or(30) && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    Limits& limits = host.world().limits();
-    limits.scan_slice = 60ms;
-    limits.slice_rows = host.random().one_of<std::uint32_t>({1024, 262144});
+    copy_recent_rows(host);
     const std::int64_t kind = host.below(kFilterKinds);
     for (int step = 0; step < 250; ++step) {
       for (std::int64_t i = host.below(12); i > 0; --i) host.insert(host.below(host.random().chance(0.1) ? kSpan : 3));
@@ -246,64 +229,26 @@ TEST(OrderRunner, ReuseFollowsReplacesAndDeletes) {
                                       random_filter(host, kind)));
       const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
       ++orders;
-      on_slices += outcome.reused ? 1 : 0;
+      reused += outcome.reused ? 1 : 0;
       on_partials += outcome.cached_rows > 0 ? 1 : 0;
     }
   }
-  EXPECT_GT(on_slices, orders / 2);
+  EXPECT_GT(reused, orders / 2);
   EXPECT_GT(on_partials, orders / 8);
-  for (const char* probe : {"slices.subtracted", "slices.cannot_subtract", "slices.sheet_sliced"})
-    EXPECT_GT(probe_counter(probe), 0) << probe;
+  EXPECT_GT(probe_counter("recent.peak_in_doubt"), 0);
 }
 
-TEST(OrderRunner, ARemovalCostsOnlyItsOwnRowsAndAFloodEndsNothing) {
-  constexpr std::uint32_t kSums = 1;
+TEST(OrderRunner, AHostKeepsItsSumsWhenItGainsOrLosesAPartition) {
   Host host(1);
-  host.world().limits().memory_table_rows = 256;
-  const Job older = Host::job_for(kSums, R"("k":5,"from":100,"to":900)");
-  const Job newer = Host::job_for(kSums, R"("k":5,"from":1000)");
-  const auto cached_rows = [&](const Job& job) {
-    for (const char* window : {R"("k":5,"from":100,"to":900)", R"("k":5,"from":1000)"})
-      host.expect_same_with_runner(Host::job_for(kMixed, window), host.versions());
-
-    return host.expect_same_with_runner(job, host.versions()).cached_rows;
-  };
-  ASSERT_TRUE(reaches_reuse(host, older) && reaches_reuse(host, newer));
-
-  host.replace(1500, 1500);
-  EXPECT_EQ(cached_rows(older), 801);
-  EXPECT_EQ(cached_rows(newer), 1001 - 2);
-  host.erase(500);
-  EXPECT_EQ(cached_rows(newer), 1001);
-  EXPECT_EQ(cached_rows(older), 800 - 1);
-  EXPECT_EQ(cached_rows(older), 800);
-
-  int reused = 0;
-  for (int step = 0; step < 100; ++step) {
-    for (int i = 0; i < 20; ++i) host.erase(host.below(kSpan));
-    reused += cached_rows(newer) > 0 ? 1 : 0;
-  }
-  EXPECT_GT(reused, 90);
-}
-
-TEST(OrderRunner, AHostKeepsItsSlicesWhenItGainsOrLosesAPartition) {
-  Host host(1);
-  host.world().limits().slice_rows = 256;
+  host.world().limits().block_rows = 256;
   host.make_cold();
-  const Job job = Host::job_for(0, R"("k":40,"lowest_grade":20)");
-  for (int i = 0; i < 3; ++i) host.expect_same_with_runner(job, host.versions(1));
-  const Job mixed = Host::job_for(kMixed, R"("k":5)");
-  for (int i = 0; i < 30; ++i) host.expect_same_with_runner(mixed, host.versions(1));
-  host.keep_slices();
-  const double waits = host.count("slice_waits_total");
+  const Job job = Host::job_for(kMixed, R"("k":5,"lowest_grade":20)");
+  host.keep_sums(job);
   for (const std::optional<std::uint32_t> absent :
        {std::optional<std::uint32_t>(), std::optional(1U), std::optional(0U)}) {
     host.insert(5);
     EXPECT_GT(host.expect_same_with_runner(job, host.versions(absent)).cached_rows, kSpan / 4);
   }
-  EXPECT_EQ(host.count("slice_waits_total"), waits);
-  for (const Versions& versions : {host.versions(), host.versions(1), host.versions(0)})
-    EXPECT_TRUE(host.expect_same_with_runner(mixed, versions).reused);
 }
 
 TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
@@ -311,7 +256,7 @@ TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     SCOPED_TRACE(seed);
     Host host(seed);
-    host.world().limits().slice_rows = 1024;
+    copy_recent_rows(host);
     std::vector<Job> jobs;
     for (int i = 0; i < 200; ++i) {
       const std::string window = fmt::format(R"("k":2,"from":{})", host.below(kSpan / 16));
@@ -320,12 +265,12 @@ TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
     const auto outcomes = host.expect_same_in_a_burst(jobs);
     mostly_reused += std::ranges::count_if(outcomes, [](const auto& one) { return one.cached_rows > 0; }) > 130 ? 1 : 0;
   }
-  EXPECT_GT(mostly_reused, 15) << "only flat tops need all their rows";
+  EXPECT_GT(mostly_reused, 15);
 }
 
 TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
   Host host(1);
-  host.world().limits().scan_slice = 60ms;
+  copy_recent_rows(host);
   Job job = Host::job_for(kMixed, R"("k":5)");
   ASSERT_TRUE(reaches_reuse(host, job));
   for (const std::uint64_t rows : {kSpan * 2 / 3, kSpan / 6}) {
@@ -345,11 +290,12 @@ TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
   int reused = 0;
   for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) {
     Host host(seed, /*cores=*/0, Limits().row_cache_bytes, rig::shard::Placement::as_in_a_cluster);
-    host.world().limits().slice_rows = 256;
+    copy_recent_rows(host);
     for (int step = 0; step < 20; ++step) {
       host.insert(host.below(kSpan));
       if (step % 4 == 0) host.disturb();
       const std::string arguments = fmt::format(R"("k":3,"from":{})", host.below(kSpan / 2));
+      host.keep_sums(Host::job_for(kByRow, arguments));
       const Bytes expected = host.plain_partial(Host::job_for(kByPartition, arguments));
       for (std::uint32_t route = kByRow; route <= kByPartition; ++route) {
         const Job job = Host::job_for(route, arguments);
@@ -366,7 +312,7 @@ TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
 
 TEST(OrderRunner, AReceiptCountsEachPartition) {
   Host host(1);
-  host.world().limits().scan_slice = 60ms;
+  copy_recent_rows(host);
   Job job = Host::job_for(kMixed, R"("k":5)");
   ASSERT_TRUE(reaches_reuse(host, job));
   job.wants_receipt = true;

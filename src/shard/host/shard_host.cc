@@ -7,7 +7,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
-#include "shard/host/composite_run.h"
+#include "shard/host/peers_of_0_8.h"
 #include "shard/run/find_program.h"
 #include "shard/run/stage_run.h"
 
@@ -67,14 +67,13 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       runner_(env, scheduler_,
               [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
       comparison_(env, scheduler_),
-      keeper_(env, bus, replicas, artifacts, runner_.slicer()),
-      rehearsal_(env, bus, replicas, artifacts, cluster, scheduler_, runner_, keeper_),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
   meter_.watch([this] { return scheduler_.busy(); });
   meter_.watch_upkeep([this] { return scheduler_.upkeep(); });
+  of_0_8::serve_peers(bus);
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 
@@ -210,9 +209,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
                         .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
   setup.dear = setup.turn().cost > env_.limits.call_wait_target;
-  if (is_composite(setup.job)) return composites_.run(std::move(setup), std::move(on_outcome));
-  auto done = rehearsal_.watch(setup, comparison_.watch(setup, std::move(on_outcome)));
-  runner_.run(std::move(setup), std::move(done));
+  composites_.run(std::move(setup), std::move(on_outcome));
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,

@@ -9,10 +9,8 @@
 #include "shard/host/composite_run.h"
 #include "shard/host/kept_store.h"
 #include "shard/host/order_runner.h"
-#include "shard/host/rehearsal.h"
 #include "shard/host/reply_box.h"
 #include "shard/run/reuse_comparison.h"
-#include "shard/tree/keeper.h"
 
 namespace prometheus {
 class Counter;
@@ -39,8 +37,6 @@ class ShardHost {
   };
   void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
   ReplyBox& box(NodeId coordinator);
-  slices::Keeper& keeper() { return keeper_; }
-  Rehearsal& rehearsal() { return rehearsal_; }
   KeptStore& kept() { return kept_; }
   OrderRunner& runner() { return runner_; }
   Scheduler& scheduler() { return scheduler_; }
@@ -76,8 +72,6 @@ class ShardHost {
   OrderRunner runner_;
   ReuseComparison comparison_;
   CompositeRunner composites_{env_, scheduler_, runner_, comparison_};
-  slices::Keeper keeper_;
-  Rehearsal rehearsal_;
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;

@@ -11,7 +11,8 @@
 #include "partial/settle.h"
 #include "partition/test_rig.h"
 #include "replica/groups.h"
-#include "shard/host/order_runner.h"
+#include "shard/host/composite_run.h"
+#include "shard/sums/test_menu.h"
 
 namespace th::rig::shard {
 
@@ -192,24 +193,28 @@ class Host {
 
   // The way that a host would choose. It may answer from any versions that it was given since these were taken.
   OrderRun::Outcome expect_same_with_runner(const Job& job, const Versions& versions,
-                                            std::span<const Versions> newer = {}, int tries_left = 2) {
+                                            std::span<const Versions> newer = {}) {
     auto outcome = world_.await<OrderRun::Outcome>([&](auto done) { runner().run(setup_for(job, versions), done); });
+    std::optional<Bytes> next_forecast;
+    if (outcome.disclosure) std::ignore = settle({&*outcome.disclosure, 1}, job.budget, job.forecast, &next_forecast);
+    if (next_forecast) {
+      Job again = job;
+      again.forecast = *std::move(next_forecast);
+      return expect_same_with_runner(again, versions, newer);
+    }
     const auto in_all = [&job](Seen one) {
       if (!job.wants_receipt) one.rows = {std::accumulate(one.rows.begin(), one.rows.end(), 0UL)};
       return one;
     };
     const Seen got = in_all(seen(outcome, job));
-    // A coordinator orders the partitions again.
-    if (got.partial == "tallies_gone" && tries_left > 0)
-      return expect_same_with_runner(job, versions, newer, tries_left - 1);
     const auto gives_it = [&](const Versions& some) { return in_all(seen(run_plainly(job, some), job)) == got; };
-    EXPECT_TRUE(gives_it(versions) || (outcome.reused && std::ranges::any_of(newer, gives_it)))
+    EXPECT_TRUE(gives_it(versions) || (outcome.newer && std::ranges::any_of(newer, gives_it)))
         << "stage " << job.stage << " at " << clock() << ": " << got.rows[0] << " rows, "
         << testing::PrintToString(got.partial.substr(0, 400));
     return outcome;
   }
-  // All arrive before any has run. Up to `repeats` of them may have to be ordered once more.
-  std::vector<OrderRun::Outcome> expect_same_in_a_burst(std::span<const Job> jobs, int repeats = 0) {
+  // All arrive before any has run.
+  std::vector<OrderRun::Outcome> expect_same_in_a_burst(std::span<const Job> jobs) {
     const Versions all = versions();
     std::vector<OrderRun::Outcome> outcomes(jobs.size());
     std::size_t left = jobs.size();
@@ -220,14 +225,8 @@ class Host {
       });
     }
     TH_CHECK(world_.run_until([&] { return left == 0; }));
-    for (std::size_t at = 0; at < jobs.size(); ++at) {
-      const auto got = seen(outcomes[at], jobs[at]).partial;
-      if (got == "tallies_gone" && repeats-- > 0) {
-        expect_same_with_runner(jobs[at], all, {}, 0);
-      } else {
-        EXPECT_EQ(got, seen(run_plainly(jobs[at], all), jobs[at]).partial) << at;
-      }
-    }
+    for (std::size_t at = 0; at < jobs.size(); ++at)
+      EXPECT_EQ(seen(outcomes[at], jobs[at]).partial, seen(run_plainly(jobs[at], all), jobs[at]).partial) << at;
     return outcomes;
   }
   Bytes plain_partial(const Job& job) { return seen(run_plainly(job, versions()), job).partial; }
@@ -266,29 +265,18 @@ class Host {
     }
     return reopened;
   }
-  // As a keeper's round does, for the families that are standing.
-  void keep_slices() {
-    slices::Slicer& slicer = runner().slicer();
-    for (std::uint32_t i = 0; i < kPartitions; ++i) {
-      std::vector<slices::Slicer::Loaded> recipes;
-      for (auto& [family, recipe] : slicer.shelf()->families.standing(env_.loop.now()))
-        recipes.push_back({std::move(recipe), program()});
-      TH_CHECK(env_.disk.make_folder(replica::folder_of(group_of(PartitionId(i)))));
-      bool done = false;
-      slicer.build(std::move(recipes), {PartitionId(i)}, slices::Builder::Pace::gentle,
-                   [&] { slicer.save(PartitionId(i), slices::Builder::Pace::gentle, [&] { done = true; }); });
-      TH_CHECK(world_.run_until([&] { return done; }));
-    }
+  // Lists the job, and makes all listed sums.
+  void keep_sums(const Job& job) {
+    const Versions all = versions();
+    menu_.list(job, all);
+    for (std::uint32_t i = 0; i < kPartitions; ++i)
+      menu_.keep(runners().simple.sums().shelf(), PartitionId(i), *all[i]->find(kTable));
   }
-
-  // As a restart does, but for the rows.
-  void lose_memory() { runner_ = nullptr; }
 
   double count(const std::string& name) { return env_.metrics.counter(name, "").Value(); }
   double metric(const std::string& name) { return env_.metrics.gauge(name, "").Value(); }
 
   Env& env() { return env_; }
-  slices::Slicer& slicer() { return runner().slicer(); }
   Scheduler& scheduler() { return scheduler_; }
   OrderRun::Setup setup_for(const Job& job, const Versions& versions) {
     OrderRun::Setup setup{.job = job, .program = program(), .deadline = env_.loop.now() + 1min, .worth_a_worker = 1ms};
@@ -324,12 +312,22 @@ class Host {
     return world.boot(NodeId(1));
   }
 
-  // Made when it is first needed, so that a test can set the limits before.
-  OrderRunner& runner() {
-    const auto version = [this](PartitionId id) { return replicas_[id.value].partition().version(); };
-    if (runner_ == nullptr) runner_ = &runners_.emplace_back(env_, scheduler_, version);
-    return *runner_;
-  }
+  struct Runners {
+    explicit Runners(Host& host)
+        : simple(host.env_, host.scheduler_, [&host](PartitionId id) { return host.versions()[id.value]; }),
+          comparison(host.env_, host.scheduler_),
+          all(host.env_, host.scheduler_, simple, comparison) {
+      simple.sums().attach(host.menu_.demand(), [&host] { return host.menu_.menu(); });
+    }
+
+    OrderRunner simple;
+    ReuseComparison comparison;
+    CompositeRunner all;
+  };
+
+  // Made when they are first needed, so that a test can set the limits before.
+  Runners& runners() { return runners_ ? *runners_ : runners_.emplace(*this); }
+  CompositeRunner& runner() { return runners().all; }
 
   std::uint32_t home(std::int64_t account) const {
     return placement_ == Placement::as_in_a_cluster ? partition_for(account, kPartitions).value : account % kPartitions;
@@ -363,8 +361,8 @@ class Host {
   Env& env_;
   PartitionStore store_{env_};
   Scheduler scheduler_{env_, Pool::scan};
-  std::deque<OrderRunner> runners_;  // The earlier ones may still have tasks under way.
-  OrderRunner* runner_ = nullptr;
+  sums::TestMenu menu_{env_, program()};
+  std::optional<Runners> runners_;
   std::deque<rig::Replica> replicas_;
   bool skewed_;
   double refunds_;

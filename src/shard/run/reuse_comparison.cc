@@ -11,7 +11,7 @@ namespace {
 
 // Each pins versions of its partitions. This is a door's burst of one route.
 constexpr std::uint32_t kMostRunning = 64;
-// Comparisons share the workers as one flow, beside slices::kUpkeepFlow.
+// Comparisons share the workers as one flow.
 constexpr FlowId kComparingFlow{UINT64_MAX - 1};
 
 // Nothing if either met a cap or a deadline, which may well hit only one of the two ways.

@@ -9,7 +9,7 @@ class Counter;
 namespace th {
 
 // A test of the host's own caches, which is off unless Limits::compare_reuse_one_in is set. After an order has been
-// answered from slices, it runs the order again plainly on the same versions, and logs and counts a
+// answered from sums or a running tally, it runs the order again plainly on the same versions, and logs and counts a
 // difference in what a reducer would get. No answer waits for it or depends on it. Loop thread only.
 class ReuseComparison {
  public:

@@ -130,7 +130,7 @@ bool Keeper::is_composed() const {
 }
 
 bool Keeper::is_warm(PartitionId partition) const {
-  if (!has_settled_) return !is_in_use();
+  if (!has_settled_) return !is_on();
   return std::ranges::all_of(families_->tables, [&](const auto& table) {
     const auto kept = kept_.find({partition, table.first});
     return (kept != kept_.end() && kept->second.is_warm_for(table.second)) ||
@@ -144,17 +144,16 @@ bool Keeper::is_ready(Instant loaded_by) const {
 }
 
 bool Keeper::prepare_to_lead(std::span<const PartitionId> partitions) {
-  if (!is_in_use()) return false;
+  if (!is_on()) return false;
   const Instant now = env_.loop.now();
   std::erase_if(coming_, [&](const auto& each) { return !contains(partitions, each.first); });
   for (const PartitionId partition : partitions) coming_.try_emplace(partition, now);
-  return std::ranges::any_of(coming_, [&](const auto& each) {
-    return now < each.second + env_.limits.slicing_patience && !is_warm(each.first);
-  });
+  return std::ranges::any_of(
+      coming_, [&](const auto& each) { return now < each.second + env_.limits.sums_patience && !is_warm(each.first); });
 }
 
 void Keeper::tick() {
-  is_idle_ = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_in_use();
+  is_idle_ = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_on();
   next_tick_.start(is_idle_ ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
   has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
   if (!is_composed() || (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) compose();
@@ -170,7 +169,7 @@ void Keeper::compose() {
   if (composing_) return;
   auto families = std::make_shared<Families>(Families::of(*menus_.menu(), *cluster_.catalog(), artifacts_));
   // A step would take the stored sums of the missing families for leftovers.
-  if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.slicing_patience) return;
+  if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.sums_patience) return;
   composing_ = true;
   scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front,
                     [this, &loop = env_.loop, families, began = env_.loop.now()]() mutable {
@@ -340,7 +339,7 @@ void Keeper::purge_sums(Done<> done) {
         for (const Name& name : *names) kept_.try_emplace(name);
         for (auto& [name, kept] : kept_) kept.owes_purge = true;
         purges_.push_back(std::move(done));
-        purge_hurries_from_ = env_.loop.now() + env_.limits.slicing_patience;
+        purge_hurries_from_ = env_.loop.now() + env_.limits.sums_patience;
         dispatch();
         end_purges();
       });

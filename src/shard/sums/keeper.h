@@ -89,8 +89,7 @@ class Keeper {
   void purge_sums(Done<> done);
   void end_purges();
 
-  bool is_on() const { return env_.limits.stored_sums_percent > 0; }
-  bool is_in_use() const { return is_on() && env_.level >= kStagingLevel; }
+  bool is_on() const { return env_.limits.partial_cache_bytes > 0; }
   bool is_composed() const;
   bool leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
   std::vector<PartitionId> held_partitions() const;

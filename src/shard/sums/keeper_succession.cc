@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "shard/run/find_program.h"
+#include "shard/run/stage_run.h"
 
 namespace th::sums {
 namespace {
@@ -27,6 +29,19 @@ bool Succession::prepare_swap(TableId table, TableId stage) {
   return *is_preparing;
 }
 
+void Succession::inherit(std::vector<Job> jobs) {
+  is_inheriting_ = true;
+  std::vector<Heir> heirs;
+  for (const Job& job : jobs) {
+    auto program = find_program(artifacts_, job);
+    if (program && can_reuse(*program, job))
+      heirs.push_back({std::make_shared<const MenuItem>(), job, std::move(program), /*has_same_tallies=*/false});
+  }
+  if (heirs.size() == jobs.size() || env_.loop.now() >= started_ + env_.limits.sums_patience / 3)
+    return prepare(std::move(heirs), [this] { is_inheriting_ = false; });
+  env_.loop.start_timer(kBetweenLooks, [this, jobs = std::move(jobs)]() mutable { inherit(std::move(jobs)); });
+}
+
 void Succession::prepare(std::vector<Heir> heirs, Task done) {
   if (heirs.empty()) return done();
   TH_PROBE("sums.made_for_a_successor");
@@ -45,7 +60,7 @@ void Succession::prepare(std::vector<Heir> heirs, Task done) {
 // The survey of a function that fails never gives watched keys, so those are not awaited for as long.
 void Succession::await(std::set<Digest> with_tops, Instant began, Task done) {
   const Duration waited = env_.loop.now() - began;
-  const Duration patience = env_.limits.slicing_patience;
+  const Duration patience = env_.limits.sums_patience;
   std::erase_if(with_tops,
                 [&](const Digest& each) { return waited >= patience / 3 || menus_.menu()->watched_by(each); });
   if ((with_tops.empty() && keeper_.is_ready(began)) || waited >= 3 * patience) return done();

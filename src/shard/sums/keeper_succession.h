@@ -5,8 +5,8 @@
 
 namespace th::sums {
 
-// Holds a deploy or a swap back until the partitions that this node leads have the sums that calls will then ask for,
-// or its patience ends. Loop thread only.
+// Holds a deploy, a swap or an upgraded node back until the partitions that this node leads have the sums that calls
+// will then ask for, or its patience ends. Loop thread only.
 class Succession {
  public:
   // The keeper may be made later.
@@ -15,6 +15,9 @@ class Succession {
   // Call it again and again. Returns whether to wait.
   bool prepare_swap(TableId table, TableId stage);
   void forget_stage(TableId stage) { stages_.erase(stage); }
+  // Once, after the start: these are what release 0.8.0 kept being asked.
+  void inherit(std::vector<Job> jobs);
+  bool is_inheriting() const { return is_inheriting_; }
 
  private:
   void prepare(std::vector<Heir> heirs, Task done);
@@ -24,6 +27,8 @@ class Succession {
   Artifacts& artifacts_;
   MenuCopy& menus_;
   const Keeper& keeper_;
+  const Instant started_ = env_.loop.now();
+  bool is_inheriting_ = false;
   std::map<TableId, std::shared_ptr<bool>> stages_;  // Whether each is still being prepared.
 };
 

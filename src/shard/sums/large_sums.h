@@ -17,7 +17,9 @@ class LargeSums {
   // Whether it has tallies with keys, none of them watched, and nothing but dense sums. The layout may be null.
   static bool suits(const abi::Stage& stage, const TopLayout* layout);
   // A node of such a function has no usual series with more cells. A legend costs an order about 50 ns a cell.
-  static std::size_t most_usual_cells(const Limits& limits) { return std::clamp(limits.block_rows / 16, 16U, 2048U); }
+  static std::size_t most_usual_cells(const Limits& limits) {
+    return limits.block_rows < 64 ? 64 : std::clamp(limits.block_rows / 16, 16U, 2048U);
+  }
 
   // Both outlive it, and it suits the stage.
   LargeSums(const abi::Stage& stage, const abi::Budget& budget);

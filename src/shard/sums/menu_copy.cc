@@ -65,7 +65,7 @@ MenuCopy::MenuCopy(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Dem
       cluster_(cluster),
       demand_(demand),
       file_(env),
-      menu_(env.limits.stored_sums_percent > 0 ? file_.read() : std::make_shared<const Menu>()),
+      menu_(env.limits.partial_cache_bytes > 0 ? file_.read() : std::make_shared<const Menu>()),
       next_report_(env.loop),
       next_tick_(env.loop),
       next_announcement_(env.loop),
@@ -84,7 +84,7 @@ MenuCopy::MenuCopy(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Dem
     latest_ = changed.edition;
     if (is_on() && changed.edition > menu_->edition()) fetch(from);
   });
-  if (env.limits.stored_sums_percent > 0) next_tick_.start(kFirstTickAfter, [this] { tick(); });
+  if (env.limits.partial_cache_bytes > 0) next_tick_.start(kFirstTickAfter, [this] { tick(); });
 }
 
 std::shared_ptr<const Menu> MenuCopy::menu() const {
@@ -92,9 +92,9 @@ std::shared_ptr<const Menu> MenuCopy::menu() const {
   return menu_;
 }
 
-bool MenuCopy::is_on() const { return env_.limits.stored_sums_percent > 0 && env_.level >= kStagingLevel; }
+bool MenuCopy::is_on() const { return env_.limits.partial_cache_bytes > 0; }
 
-bool MenuCopy::decides() const { return env_.level >= kStagingLevel && replicas_.leads(kCatalogGroup); }
+bool MenuCopy::decides() const { return !is_shared() || replicas_.leads(kCatalogGroup); }
 
 bool MenuCopy::is_settled() const { return latest_ && *latest_ <= menu_->edition() && !reporting_ && !report_due_; }
 
@@ -104,7 +104,7 @@ void MenuCopy::propose(std::vector<Use> wanted) {
 }
 
 void MenuCopy::tick() {
-  next_tick_.start(latest_ || env_.limits.stored_sums_percent == 0 ? kBetweenTicks : kFirstTickAfter,
+  next_tick_.start(latest_ || env_.limits.partial_cache_bytes == 0 ? kBetweenTicks : kFirstTickAfter,
                    [this] { tick(); });
   file_.note_purge(*cluster_.catalog()->last_purge);
   reports_listed_ = true;
@@ -140,6 +140,7 @@ void MenuCopy::report() {
     if (*edition > menu_->edition()) fetch(std::nullopt);
     if (report_due_) report_soon(kGather);
   };
+  if (!is_shared()) return on_reply(take_report(std::move(sent)));
   cluster_.router().ask_leader(kCatalogGroup, sent, kAskTimeout, std::move(on_reply));
 }
 
@@ -153,14 +154,15 @@ Result<Menu::Edition> MenuCopy::take_report(ReportUses report) {
   // A node whose own limit is zero still decides for the others.
   if (!next_tick_.pending()) next_tick_.start(kBetweenTicks, [this] { tick(); });
   file_.note_purge(report.purged);
-  planner().take(std::move(report.uses), report.since, count_hosts(*cluster_.catalog()), env_.loop.now());
+  planner().take(std::move(report.uses), report.since, is_shared() ? count_hosts(*cluster_.catalog()) : 1,
+                 env_.loop.now());
   publish();
   return menu_->edition();
 }
 
 MenuPlanner& MenuCopy::planner() {
   if (!planner_)
-    planner_.emplace(MenuPlanner::Bounds{.deploy_life = 4 * env_.limits.slicing_patience}, *menu_, env_.loop.now());
+    planner_.emplace(MenuPlanner::Bounds{.deploy_life = 4 * env_.limits.sums_patience}, *menu_, env_.loop.now());
   planner_->note_purge(file_.purged());
   return *planner_;
 }
@@ -175,7 +177,7 @@ void MenuCopy::publish() {
   std::optional<Menu> next = planner().take_changes(menu_->edition().number + 1);
   if (!next || next->edition().hash == menu_->edition().hash) return;
   adopt(std::make_shared<const Menu>(*std::move(next)));
-  if (next_announcement_.pending()) return;
+  if (next_announcement_.pending() || !is_shared()) return;
   next_announcement_.start(kGather, [this] {
     for (const auto& [node, info] : cluster_.catalog()->nodes) {
       if (node != env_.self && info.up()) bus_.send(node, MenuChanged{menu_->edition()});

@@ -10,7 +10,8 @@ namespace th::sums {
 
 // This node's copy of the menu. The catalog's leader decides, from the uses that the nodes report, and tells them of
 // each new edition. Any node fetches an edition that is later than its own, the deciding node too. So a leader with an
-// old copy or none goes on from the best one that any node has. Loop thread only, but for menu().
+// old copy or none goes on from the best one that any node has. Until an upgrade from 0.8.0 is
+// finished, each node decides a menu of its own. Loop thread only, but for menu().
 class MenuCopy {
  public:
   // Blocks while it reads the copy of the last run.
@@ -25,6 +26,7 @@ class MenuCopy {
   // Whether the copy has been compared with the deciding node's, and takes account of all that this node has wanted.
   bool is_settled() const;
 
+  bool is_shared() const { return env_.level >= kStagingLevel; }
   bool decides() const;
   // On the node that decides. False if it is not taken.
   bool set_watched(Watched watched);

@@ -1,11 +1,11 @@
 #include "shard/sums/sum_runner.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "rows/scan/row_selector.h"
+#include "shard/recent/recent_rows.h"
 #include "shard/run/stage_run.h"
 
 namespace th::sums {
@@ -22,13 +22,14 @@ constexpr Duration kMakingGoesOnFor = 1s;
 constexpr Duration kWaitForTheMaking = 200ms;
 constexpr int kRestForEachScan = 4;
 
-std::optional<Served> reason_against(const OrderRun::Setup& setup) {
+std::optional<Served> reason_against(const OrderRun::Setup& setup, bool is_on) {
   if (!can_reuse(*setup.program, setup.job)) return Served::shape;
   if (setup.order.targets.keys) return Served::keys;
   const auto table_of = [&](const OrderRun::Shard& shard) { return shard.version->find(setup.job.inputs[0].table); };
   if (!std::ranges::all_of(setup.shards, table_of)) return Served::failed;
   if (rows::indexed_filter(*table_of(setup.shards[0])->layout->shape, setup.job.inputs[0].filters) != nullptr)
     return Served::index;
+  if (!is_on) return Served::off;
   if (setup.most_keys != SIZE_MAX) return Served::too_costly;
   return std::nullopt;
 }
@@ -46,9 +47,10 @@ const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>>
 
 }  // namespace
 
-SumRunner::SumRunner(Env& env, Scheduler& scheduler)
+SumRunner::SumRunner(Env& env, Scheduler& scheduler, recent::RecentRows* recent)
     : env_(env),
       scheduler_(scheduler),
+      recent_(recent),
       shelf_(env),
       orders_(env.metrics.counter("sums_orders_total", "Orders that were answered from stored sums")),
       scans_(env.metrics.counter("sums_scans_total", "Orders that stored sums might have served, and that scanned")),
@@ -60,17 +62,13 @@ void SumRunner::attach(Demand& demand, GetMenu menu) {
   menu_ = std::move(menu);
 }
 
-bool SumRunner::draws(const Setup& setup) const {
-  const std::uint32_t percent = env_.limits.stored_sums_percent;
-  return percent >= 100 || (percent > 0 && checksum(encode(setup.job.inputs)) % 100 < percent);
-}
-
-void SumRunner::run(Setup setup, Done done, Fallback fallback, bool is_rehearsal) {
-  if (const std::optional<Served> reason = demand_ != nullptr ? reason_against(setup) : Served::off) {
+void SumRunner::run(Setup setup, Done done, Fallback fallback) {
+  const bool is_on = demand_ != nullptr && env_.limits.partial_cache_bytes > 0;
+  if (const std::optional<Served> reason = reason_against(setup, is_on)) {
     setup.served = *reason;
     return fallback(std::move(setup), std::move(done));
   }
-  submit(std::make_unique<Pending>(std::move(setup), std::move(done), std::move(fallback), is_rehearsal));
+  submit(std::make_unique<Pending>(std::move(setup), std::move(done), std::move(fallback)));
 }
 
 void SumRunner::submit(std::unique_ptr<Pending> pending) {
@@ -115,13 +113,17 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
 Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& misses) {
   const Setup& setup = pending.setup;
   const TableId table = setup.job.inputs[0].table;
-  absl::InlinedVector<const rows::TableVersion*, 8> tables;
-  for (const OrderRun::Shard& shard : setup.shards) tables.push_back(shard.version->find(table));
+  const rows::Shape& shape = *setup.shards[0].version->find(table)->layout->shape;
   const auto subject_for = [&](const Job& job) {
-    return subject_of(*setup.program, job, *tables[0]->layout->shape, setup.deadline - env_.loop.now());
+    return subject_of(*setup.program, job, shape, setup.deadline - env_.loop.now());
   };
   Subject subject = TH_TRY(subject_for(setup.job));
   const std::shared_ptr<const Menu> menu = menu_();
+  if (recent_ != nullptr && !std::exchange(pending.has_tried_recent, true)) {
+    if (auto outcome = recent_->run(setup, subject, *menu, *demand_)) return *std::move(outcome);
+  }
+  absl::InlinedVector<const rows::TableVersion*, 8> tables;
+  for (const OrderRun::Shard& shard : setup.shards) tables.push_back(shard.version->find(table));
   std::optional<Job> unranked;
   if (TopSum::is_refused(setup) && std::ranges::any_of(menu->layouts_of(subject.key), &TopLayout::cells)) {
     TH_PROBE("sums.top_summed_whole");
@@ -172,10 +174,6 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
     return pending->done(std::move(*outcome));
   }
   if (const auto* reason = std::get_if<Served>(&verdict)) {
-    if (pending->is_rehearsal) {
-      return pending->done({.disclosure = fail(Code::deadline, "slow_partitions", "the sums are yet to be made"),
-                            .details = std::vector<CoveredDetail>(pending->setup.shards.size())});
-    }
     scans_.Increment();
     pending->setup.served = *reason;
     return pending->fallback(std::move(pending->setup), std::move(pending->done));
@@ -195,7 +193,6 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
 // A few orders scan, and are on time. If all did, the sums would get no core and all would be late for minutes.
 void SumRunner::scan_or_wait(std::unique_ptr<Pending> pending) {
   const Instant now = env_.loop.now();
-  if (pending->is_rehearsal) return conclude(std::move(pending), Served::first_call);
   if (2 * unmade_scans_ >= env_.executor.width(Pool::scan) || now < scans_rest_until_) {
     TH_PROBE("sums.order_waited");
     ++waiting_;

@@ -4,6 +4,10 @@
 #include "shard/sums/reading.h"
 #include "shard/sums/shelf.h"
 
+namespace th::recent {
+class RecentRows;
+}
+
 namespace th::sums {
 
 // Answers the orders of `row` stages from stored sums (docs/formats/sums.md). Each has one plan, and one fallback: a
@@ -18,24 +22,23 @@ class SumRunner {
   // Takes an order that sums do not answer. Its Setup::served says why.
   using Fallback = Fn<void(Setup, Done)>;
 
-  SumRunner(Env& env, Scheduler& scheduler);
+  // `recent` may be null, and else outlives it.
+  SumRunner(Env& env, Scheduler& scheduler, recent::RecentRows* recent = nullptr);
 
   // Before the first order. Until then nothing has sums. The demand outlives it.
   void attach(Demand& demand, GetMenu menu);
   Shelf& shelf() { return shelf_; }
 
-  // Whether the order is of the share that Limits::stored_sums_percent gives to this path. All hosts draw alike.
-  bool draws(const Setup& setup) const;
-  // Calls `done` on the loop, later, or else the fallback. A rehearsal is no demand, and is refused if it lacks sums.
-  void run(Setup setup, Done done, Fallback fallback, bool is_rehearsal = false);
+  // Calls `done` on the loop, later, or else the fallback.
+  void run(Setup setup, Done done, Fallback fallback);
 
  private:
   struct Pending {
     Setup setup;
     Done done;
     Fallback fallback;
-    bool is_rehearsal = false;
-    bool is_counted = is_rehearsal;
+    bool is_counted = false;
+    bool has_tried_recent = false;
     int parkings = 0;
     bool may_scan = false;  // The blocks whose sums are being made.
     Duration worked{};
@@ -54,6 +57,7 @@ class SumRunner {
 
   Env& env_;
   Scheduler& scheduler_;
+  recent::RecentRows* const recent_;
   Shelf shelf_;
   Demand* demand_ = nullptr;
   GetMenu menu_;

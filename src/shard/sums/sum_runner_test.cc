@@ -28,7 +28,6 @@ class SummingHost : public Host {
   SummingHost(std::uint64_t seed, std::uint32_t block_rows) : Host(seed) {
     world().limits().block_rows = block_rows;
     world().limits().memory_table_rows = 16;
-    world().limits().stored_sums_percent = 100;
     restart();
   }
 

@@ -63,7 +63,7 @@ TopAuditor::TopAuditor(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifact
     serve(std::move(request), std::move(done));
   });
   menu.on_change([this] { next_look_.start({}, [this] { look(); }); });
-  if (env.limits.stored_sums_percent > 0) next_look_.start(kBetweenLooks, [this] { look(); });
+  if (env.limits.partial_cache_bytes > 0) next_look_.start(kBetweenLooks, [this] { look(); });
 }
 
 void TopAuditor::serve(TakeSurvey request, Done<Survey> done) {
@@ -117,7 +117,7 @@ void TopAuditor::look() {
 bool TopAuditor::consider(const Menu& menu, const SumsKey& key, std::span<const Menu::Item> items) {
   using enum AuditSchedule::List;
   const Instant now = env_.loop.now();
-  const Duration unit = env_.limits.slicing_patience;
+  const Duration unit = env_.limits.sums_patience;
   AuditSchedule& schedule = schedules_.try_emplace(key, unit, now).first->second;
   AuditSchedule::List list = menu.has_own_list(key) ? own : key.filters == Digest() ? none : common;
   if (list == own && menu_.is_due_for_audit(*menu.watched_by(key.function))) {
@@ -147,9 +147,11 @@ void TopAuditor::start(const Menu& menu, const SumsKey& key, TopAudit::Scope sco
   const Catalog& catalog = *cluster_.catalog();
   for (std::uint32_t number = 0; number < catalog.partitions; ++number) {
     const GroupId group = group_of(PartitionId(number));
-    const NodeId leader = cluster_.router().leader(group);
+    if (!menu_.is_shared() && !versions_(PartitionId(number))) continue;
+    const NodeId leader = menu_.is_shared() ? cluster_.router().leader(group) : env_.self;
     led[leader ? leader : catalog.placement[group.value].front()].emplace_back(number);
   }
+  if (led.empty()) return;
   running_ =
       std::make_shared<Audit>(TopAudit(std::move(scope), env_.limits), key, menu.layouts_of(key), bus_.epochs().now());
   auto& hosts = running_->hosts;

@@ -60,9 +60,10 @@ Result<> write_buckets(const Top& top, const TopCells& cells, std::uint32_t keep
 
 }  // namespace
 
-TopSum::TopSum(const OrderRun::Setup& setup, const TopLayout& layout)
+TopSum::TopSum(const OrderRun::Setup& setup, const TopLayout& layout, bool pools_shards)
     : setup_(setup), layout_(layout), focus_(focus_of(setup.job.forecast)) {
-  const std::size_t groups = std::ranges::any_of(layout.tops(), &Top::is_local) ? setup.shards.size() : 1;
+  const std::size_t groups =
+      !pools_shards && std::ranges::any_of(layout.tops(), &Top::is_local) ? setup.shards.size() : 1;
   cells_.reserve(groups);
   while (cells_.size() < groups) cells_.emplace_back(layout);
 }
@@ -154,7 +155,8 @@ bool TopSum::names_keys() const {
          });
 }
 
-Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& out, std::vector<TopSketch>& sketches) {
+Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& out, std::vector<TopSketch>& sketches,
+                       Abridgement& abridgement) {
   using enum OpenedKeys::Which;
   const Top& top = layout_.tops()[number];
   Outcome& outcome = outcomes_[number];
@@ -165,6 +167,15 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
                 tally.columns.size() == top.measures && tally.header.key_kind == top.list.keys().header.key_kind,
             "a list of watched keys is of a top that the job asks for");
 
+  if (outcome.reply == Reply::sketch && abridgement.whole) {
+    TH_TRY(outcome.opened.add_watched(groups, 1, nullptr));
+    outcome.opened.write(out, tally.header, top.is_local ? best : all);
+    abridgement.unlisted.resize(top.tally + 1);
+    Abridgement::Unlisted& unlisted = abridgement.unlisted.back().emplace(0, top.list.buckets());
+    for (const TopCells& group : groups)
+      unlisted.ceiling = std::max<Int128>(unlisted.ceiling, highest_bucket(top, group, {}));
+    return {};
+  }
   if (outcome.reply != Reply::sketch || top.is_local) {
     TH_TRY(outcome.opened.add_watched(groups, outcome.least, nullptr));
     if (outcome.least <= 0 && !outcome.opened.counts_watched() &&
@@ -195,7 +206,8 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
   return {};
 }
 
-Result<Disclosure> TopSum::finish(Bytes partial) {
+Result<Disclosure> TopSum::finish(Bytes partial, MakeWhole whole) {
+  Abridgement abridgement{.whole = std::move(whole)};
   const Job& job = setup_.job;
   const std::vector<abi::TallyView> tallies = TH_TRY(read_tallies(partial));
   std::vector<TopSketch> sketches;
@@ -205,16 +217,16 @@ Result<Disclosure> TopSum::finish(Bytes partial) {
   std::size_t number = 0;
   for (std::uint32_t position = 0; position < tallies.size(); ++position) {
     const bool is_top = number < outcomes_.size() && layout_.tops()[number].tally == position;
-    is_top ? TH_TRY(write(number++, tallies[position], out, sketches)) : write_all(out, tallies[position]);
+    is_top ? TH_TRY(write(number++, tallies[position], out, sketches, abridgement)) : write_all(out, tallies[position]);
   }
   TH_ENSURE(number == layout_.tops().size(), "a function has all the tops that are watched for it");
 
   Partial rest;
   TH_TRY(rest.add(std::move(told), job.budget));
-  Disclosure disclosure = TH_TRY(std::move(rest).disclose(setup_.order.sources, job.budget, job.forecast));
+  Disclosure disclosure =
+      TH_TRY(std::move(rest).disclose(setup_.order.sources, job.budget, job.forecast, std::move(abridgement)));
   if (sketches.empty()) return disclosure;
   auto reply = TH_TRY(decode<disclosure::Reply>(disclosure.reply));
-  // There are lists of watched keys only from that level on.
   reply.sketches.set(disclosure::kSketchLevel, std::move(sketches));
   disclosure.reply = encode(reply);
   if (disclosure.reply.size() > job.budget.call_bytes / 2 / std::max(setup_.order.sources, 1U))

@@ -4,6 +4,7 @@
 #include "shard/run/order_run.h"
 #include "shard/sums/top_cells.h"
 #include "shard/sums/top_opened.h"
+#include "shard/sums/top_whole.h"
 
 namespace th::sums {
 
@@ -23,8 +24,8 @@ class TopSum {
   // Whether it is a part of a composite order, which needs whole tallies and has no use for watched keys.
   static bool is_refused(const OrderRun::Setup& setup) { return setup.order.sources == kUndisclosed || setup.counted; }
 
-  // Both outlive it.
-  TopSum(const OrderRun::Setup& setup, const TopLayout& layout);
+  // Both outlive it. If it `pools_shards`, even a local top has one set of buckets for all.
+  TopSum(const OrderRun::Setup& setup, const TopLayout& layout, bool pools_shards = false);
 
   // The first shard whose rows go into the same cells.
   std::size_t group_of(std::size_t shard) const { return cells_.size() == 1 ? 0 : shard; }
@@ -37,8 +38,8 @@ class TopSum {
   // Some steps of a TopExtract.
   Result<> add_opened(std::string_view extract, rows::Run steps, int sign, std::size_t shard);
 
-  // `partial` has all the stage's tallies, and no rows in those of the layout.
-  Result<Disclosure> finish(Bytes partial);
+  // `partial` has all the stage's tallies, and no rows in those of the layout. With `whole`, the reply has no sketch.
+  Result<Disclosure> finish(Bytes partial, MakeWhole whole = nullptr);
 
  private:
   enum class Reply : std::uint8_t { sketch, winners, all_keys };
@@ -56,7 +57,7 @@ class TopSum {
   Result<Outcome> open(const TopLayout::Top& top) const;
   Result<> check_size() const;
   Result<> write(std::size_t number, abi::TallyView tally, TallyWriter& out,
-                 std::vector<disclosure::TopSketch>& sketches);
+                 std::vector<disclosure::TopSketch>& sketches, Abridgement& abridgement);
   bool names_keys() const;
 
   const OrderRun::Setup& setup_;
