@@ -22,7 +22,8 @@ RETIRED = {
         "follow::PgKeySpellings",
         "follow::PgNote::Proof",
         "follow::PgStaleKeys",
-        "slices::Crown",  # These three were of derived files.
+        "rows::Run",  # These four were of derived files.
+        "slices::Crown",
         "slices::Record",
         "slices::Slice",
         "query::GroupPlan",  # It never left its coordinator.
