@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "partial/text_index.h"
 
@@ -28,6 +29,11 @@ class Lexicon : public std::enable_shared_from_this<Lexicon> {
   // By code, the upper half of its quick_hash().
   const std::uint32_t* marks() const { return marks_.get(); }
 
+  // A number for each code so far, which is zero until someone sets it. It must depend on the text and the name alone.
+  // Only those of the latest few names are kept.
+  using Notes = std::vector<std::atomic<std::uint16_t>>;
+  std::shared_ptr<Notes> notes(std::uint64_t name) const;
+
  private:
   const std::uint32_t most_text_bytes_;
   const std::uint32_t most_codes_;
@@ -35,8 +41,10 @@ class Lexicon : public std::enable_shared_from_this<Lexicon> {
   const std::uint32_t* bounds_ = nullptr;
   const char* bytes_ = nullptr;
   std::atomic<std::uint32_t> codes_ = 0;
-  std::mutex mutex_;  // Guards the next.
-  TextIndex index_;   // A code is one less than its number, so that the ends are the bounds.
+  std::mutex mutex_;           // Guards the next.
+  TextIndex index_;            // A code is one less than its number, so that the ends are the bounds.
+  mutable std::mutex noting_;  // Guards the next.
+  mutable std::vector<std::pair<std::uint64_t, std::shared_ptr<Notes>>> notes_;  // The latest first.
 };
 
 }  // namespace th

@@ -283,7 +283,9 @@ Result<Page> BlockReader::dictionary_of(std::uint32_t position, const StripMap& 
   // Strings that hardly repeat within a block are unlikely to be in the next.
   const bool suits_a_lexicon = shape.type(position) == ColumnType::string && map.codes > SharedDictionary::kMaxCodes &&
                                map.codes < block_.summary().rows / 8 * 7;
-  const bool wants_a_lexicon = suits_a_lexicon && caching_ == Caching::off;
+  // The edges of windows may miss. In a lexicon they share their chunks, and their dictionaries are a sixth of the
+  // size.
+  const bool wants_a_lexicon = suits_a_lexicon && (caching_ == Caching::off || misses_ != nullptr);
   const PartId own{PartKind::dictionary, position};
   const PartId coded{PartKind::dictionary, position, 1};
   if (auto dictionary = suits_a_lexicon ? block_.find<OwnedColumn>(coded) : nullptr) return dictionary;

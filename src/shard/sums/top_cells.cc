@@ -17,47 +17,6 @@ constexpr std::uint8_t kFloating = 0x80;
 
 auto bad_record() { return fail(Code::corrupt, "bad_record", "a record of a top is damaged"); }
 
-using Slots = std::array<std::uint32_t, Emitted::kMostRows>;
-constexpr std::uint32_t kUnknown = UINT32_MAX;
-
-void place_pairs(const Top& top, const Emitted& emitted, Slots& slots) {
-  Bytes spelled;
-  std::vector<std::size_t> ends{0};
-  for_each_text(emitted, top.tally, [&](std::string_view key) { ends.push_back(spelled.append(key).size()); });
-  std::vector<std::string_view> keys;
-  for (std::size_t at = 1; at < ends.size(); ++at) keys.emplace_back(&spelled[ends[at - 1]], ends[at] - ends[at - 1]);
-  top.list.place(keys, slots.data());
-}
-
-// `by_code` may end early.
-void place_texts(const Top& top, const Emitted& emitted, std::span<std::uint32_t> by_code, Slots& slots) {
-  const std::span<const std::int64_t> codes = emitted.keys[top.tally];
-  const auto is_lasting = [&](std::size_t entry) { return codes[entry] < std::ssize(by_code); };
-  std::array<std::uint16_t, Emitted::kMostRows> unknown;
-  std::size_t count = 0;
-  for (std::size_t entry = 0; entry < codes.size(); ++entry) {
-    unknown[count] = static_cast<std::uint16_t>(entry);
-    slots[entry] = is_lasting(entry) ? by_code[codes[entry]] : kUnknown;
-    count += slots[entry] == kUnknown ? 1 : 0;
-  }
-  std::vector<std::string_view> keys(count);
-  for (std::size_t at = 0; at < count; ++at) keys[at] = emitted.texts[codes[unknown[at]]];
-  Slots found;
-  top.list.place(keys, found.data());
-  for (std::size_t at = 0; at < count; ++at) {
-    slots[unknown[at]] = found[at];
-    if (is_lasting(unknown[at])) by_code[codes[unknown[at]]] = found[at];
-  }
-}
-
-void place(const Top& top, const Emitted& emitted, std::vector<std::uint32_t>* by_code, Slots& slots) {
-  if (top.list.keys().header.key_kind == abi::KeyKind::integer)
-    return top.list.place(emitted.keys[top.tally], slots.data());
-  if (!emitted.pairs.empty() && emitted.pairs[top.tally].size() != 0) return place_pairs(top, emitted, slots);
-  if (by_code != nullptr) by_code->resize(emitted.texts.lasting_codes(), kUnknown);
-  place_texts(top, emitted, by_code != nullptr ? *by_code : std::span<std::uint32_t>(), slots);
-}
-
 // Calls `use(measure, cell_of)` for each measure that has cells, where `cell_of(slot, value)` gives a cell of the
 // layout and what it gets. Whether a key is watched is a coin toss, so nothing branches on it.
 template <class Use>

@@ -2,6 +2,7 @@
 
 #include "sandbox/columns.h"
 #include "shard/sums/top_extract.h"
+#include "shard/sums/top_slots.h"
 
 namespace th::sums {
 
@@ -71,20 +72,5 @@ class TopCells {
   std::vector<std::int64_t> cells_;
   bool is_rounded_ = false;
 };
-
-// Calls `use` with the bytes of each entry's key, in order, for a tally with such keys.
-template <class Use>
-void for_each_text(const Emitted& emitted, std::size_t tally, Use use) {
-  if (emitted.pairs.empty() || emitted.pairs[tally].size() == 0) {
-    for (const std::int64_t code : emitted.keys[tally]) use(emitted.texts[code]);
-    return;
-  }
-  std::string key;
-  for (std::size_t entry = 0; entry < emitted.pairs[tally].size(); ++entry) {
-    key.clear();
-    append_key(key, emitted.pairs[tally], entry, [&](std::int64_t code) { return emitted.texts[code]; });
-    use(std::string_view(key));
-  }
-}
 
 }  // namespace th::sums

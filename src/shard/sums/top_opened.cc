@@ -27,7 +27,20 @@ Result<> OpenedKeys::add(const Emitted& emitted, int sign, const OpenBuckets& op
     if (numbers[entry] != kClosed) sums_of(numbers[entry])[top_->measures] += entry < repeated ? 0 : sign;
     ++entry;
   };
-  if (keys_.kind() == abi::KeyKind::bytes) {
+  const bool has_pairs = !emitted.pairs.empty() && emitted.pairs[top_->tally].size() != 0;
+  if (keys_.kind() == abi::KeyKind::bytes && !has_pairs && open.bits != 0 && open.bits <= top_->list.bucket_bits()) {
+    // A string's slot is found sooner than its hash.
+    lack_watched();
+    place(*top_, emitted, nullptr, numbers);
+    const std::uint32_t watched = top_->list.size();
+    const std::uint32_t finer = top_->list.bucket_bits() - open.bits;
+    for (; entry < keys.size(); ++entry) {
+      const std::uint32_t slot = std::exchange(numbers[entry], kClosed);
+      if (open.by_bucket[(std::max(slot, watched) - watched) >> finer] == 0 || slot < watched) continue;
+      numbers[entry] = keys_.insert(emitted.texts[keys[entry]]);
+      sums_of(numbers[entry])[top_->measures] += entry < repeated ? 0 : sign;
+    }
+  } else if (keys_.kind() == abi::KeyKind::bytes) {
     for_each_text(emitted, top_->tally, [&](std::string_view key) { enter(key, id_of(key)); });
   } else {
     for (const std::int64_t key : keys) enter(key, key);

@@ -24,7 +24,7 @@ class OpenedKeys {
   Result<> add(const Emitted& emitted, int sign, const OpenBuckets& open);
   // Some rows of an extract.
   Result<> add(const abi::TallyView& entries, rows::Run rows, int sign, const OpenBuckets& open);
-  // Says that an extract has left out the watched keys, so their entries are no longer counted.
+  // Says that the watched keys were left out, as an extract may do, so their entries are no longer counted.
   void lack_watched() { counts_watched_ = false; }
   // Comes once, after all of those. Gives the watched keys their sums in these cells, and takes in the others of them
   // that have a sum, at least this score and an open bucket. `open` may be null. It fails if two groups have one key.
