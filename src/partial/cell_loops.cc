@@ -42,6 +42,17 @@ bool add_ints(std::uint8_t width, const char* bytes, int sign, std::span<std::in
   return sign > 0 ? add_of_width<1>(width, bytes, cells) : add_of_width<-1>(width, bytes, cells);
 }
 
+bool add_units(const char* __restrict bytes, std::int64_t unit, std::span<std::int64_t> all) {
+  std::int64_t* __restrict const cells = all.data();
+  std::int64_t overflows = 0;
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    std::int16_t value = 0;
+    std::memcpy(&value, bytes + at * sizeof value, sizeof value);
+    overflows |= add_to<1>(cells[at], value * unit);
+  }
+  return overflows >= 0;
+}
+
 std::uint32_t round_down(std::span<const std::int64_t> values, std::uint8_t* __restrict out) {
   constexpr int kRangeBits = 19;
   std::uint64_t any = 0;
@@ -87,6 +98,7 @@ namespace th {
 namespace {
 
 HWY_EXPORT(add_ints);
+HWY_EXPORT(add_units);
 HWY_EXPORT(round_down);
 HWY_EXPORT(add_rounded);
 
@@ -126,6 +138,11 @@ bool add_exactly(const abi::Ints& values, int sign, std::span<std::int64_t> cell
 
 bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> cells) {
   return add_exactly({sizeof values[0], {reinterpret_cast<const char*>(values.data()), values.size_bytes()}}, 1, cells);
+}
+
+bool add_scaled(std::string_view bytes, std::uint32_t shift, int sign, std::span<std::int64_t> cells) {
+  TH_CHECK(bytes.size() == 2 * cells.size() && shift < 48);
+  return HWY_DYNAMIC_DISPATCH(add_units)(bytes.data(), sign * (std::int64_t{1} << shift), cells);
 }
 
 std::uint32_t append_floating(std::span<const std::int64_t> values, Bytes& out) {

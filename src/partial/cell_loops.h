@@ -15,6 +15,9 @@ namespace th {
 bool add_exactly(const abi::Ints& values, int sign, std::span<std::int64_t> cells);
 bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> cells);
 
+// Each value has two bytes, and is shifted left by at most 47 bits.
+bool add_scaled(std::string_view bytes, std::uint32_t shift, int sign, std::span<std::int64_t> cells);
+
 // A *run* is a byte with the width of its values, and then those. The second takes one from untrusted bytes.
 void append_run(std::span<const std::int64_t> values, Bytes& out);
 std::optional<abi::Ints> take_run(std::string_view& bytes, std::size_t count);

@@ -43,6 +43,15 @@ Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const
   if (stretches.size() > 1) add_above(Level::crown, {stretches.rbegin(), stretches.rend()});
 }
 
+void Agenda::resume_at(std::uint64_t stretch) {
+  const auto is_stretch = [](const Entry& entry) { return entry.level == Level::stretch; };
+  const auto blocks_of = [](auto entry) { return entry - std::ssize(entry->members); };
+  const auto found = std::ranges::find(entries_, stretch, &Entry::name);
+  if (found == entries_.end() || !is_stretch(*found)) return;
+  std::rotate(blocks_of(std::ranges::find_if(entries_, is_stretch)), blocks_of(found),
+              std::find_if(entries_.rbegin(), entries_.rend(), is_stretch).base());
+}
+
 bool Agenda::is_summed(const rows::Block& block, std::uint32_t block_rows) {
   return block.summary().rows >= block_rows / kSummedFromOneIn;
 }
@@ -66,6 +75,7 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   std::vector<Recipe> lacked;
   for (auto series = made.begin(); const Recipe& recipe : recipes) {
     if (lacked.size() == most) break;
+    if (recipe.family->is_coarse && !entry.takes_coarse()) continue;
     // A top's record would cost more than the rows.
     if (entry.in_memory && recipe.layout != nullptr &&
         entry.block->summary().rows < recipe.layout->cells() / kCellsForARow)
@@ -84,15 +94,28 @@ std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> r
   const auto is_wanted = [&](std::uint64_t family) {
     return std::ranges::binary_search(recipes, family, {}, &Recipe::id);
   };
+  // Once their stretches have them, the blocks of a family that has become coarse do without.
+  std::vector<std::uint64_t> fine;
+  for (const Recipe& recipe : recipes) {
+    if (!recipe.family->is_coarse) fine.push_back(recipe.id);
+  }
+  absl::flat_hash_set<std::uint64_t> only_fine;
+  for (const Entry& entry : finally&& fine.size() < recipes.size() ? entries() : entries().first(0)) {
+    if (!entry.takes_coarse()) only_fine.insert(entry.name);
+  }
   std::optional<Index> pruned;
   const auto edit = [&]() -> Index& { return pruned ? *pruned : pruned.emplace(index); };
   for (const Level level : {Level::block, Level::stretch, Level::crown}) {
     for (const auto& [name, node] : index.at(level)) {
       if (!names.contains(name) && (level == Level::block ? !is_coming(name) : finally)) {
         edit().at(level).erase(name);
-      } else if (!std::ranges::includes(recipes, node->series, {}, &Recipe::id, &Series::family)) {
+      } else if (const bool is_fine = only_fine.contains(name);
+                 !(is_fine ? std::ranges::includes(fine, node->series, {}, {}, &Series::family)
+                           : std::ranges::includes(recipes, node->series, {}, &Recipe::id, &Series::family))) {
         Node rest = *node;
-        std::erase_if(rest.series, [&](const Series& series) { return !is_wanted(series.family); });
+        std::erase_if(rest.series, [&](const Series& series) {
+          return !(is_fine ? std::ranges::binary_search(fine, series.family) : is_wanted(series.family));
+        });
         edit().at(level)[name] = std::make_shared<const Node>(std::move(rest));
       }
     }

@@ -11,6 +11,8 @@ namespace th::sums {
 class Agenda {
  public:
   struct Entry {
+    bool takes_coarse() const { return level == Index::Level::stretch || (is_apart && !in_memory); }
+
     Index::Level level = Index::Level::block;
     std::uint64_t name = 0;
     std::vector<std::uint64_t> members;
@@ -22,6 +24,9 @@ class Agenda {
   // Small blocks, and the `removed` ones, have entries only `with_small`.
   Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
          std::uint32_t block_rows, bool with_small);
+
+  // Puts the stretches before that one after the oldest, if it has that one.
+  void resume_at(std::uint64_t stretch);
 
   static bool is_summed(const rows::Block& block, std::uint32_t block_rows);
   static Entry entry_of(const rows::Block& block, std::uint32_t block_rows, bool is_apart);

@@ -14,8 +14,7 @@ struct Family {
   std::shared_ptr<const Program> program;
   // Newest first, and empty if the function has no tops. The second is kept until all partitions have the first.
   std::vector<std::shared_ptr<const TopLayout>> layouts;
-  // One step a block: a thirtieth of the size, for edges that are as many times longer.
-  bool by_blocks = false;
+  bool is_coarse = false;  // See Menu::is_coarse().
 };
 
 // Names a family's series under one layout, which is null without tops.

@@ -1,7 +1,6 @@
 #include "shard/sums/keeper_families.h"
 
 #include "shard/run/find_program.h"
-#include "shard/sums/keeper_room.h"
 
 namespace th::sums {
 
@@ -15,8 +14,7 @@ Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts&
       all.awaits_loading |= is_live(catalog, job.native) && !artifacts.failure(job.native);
     } else if (!item->has_tops() || menu.watched_by(item->key.function)) {
       std::vector<Family>& families = all.tables[item->table()].families;
-      families.push_back({item, std::move(program), menu.layouts_of(item->key),
-                          /*by_blocks=*/families.size() >= Room::kFirstFamilies});
+      families.push_back({item, std::move(program), menu.layouts_of(item->key), menu.is_coarse(item->key)});
     }
   }
   return all;

@@ -7,11 +7,11 @@
 
 namespace th::sums {
 
-// How many of a table's families one replica makes, in the menu's order, so that their files take about as much disk as
-// its blocks at most. It goes by what the files take, since the size of a record depends on the rows.
+// How many of a table's families one replica makes, in the menu's order, so that their files take about twice as much
+// disk as its blocks at most. It goes by what the files take, since the size of a record depends on the rows.
 class Room {
  public:
-  // One pass makes this many. Any further ones are rarely asked, and get sums by whole blocks only.
+  // One pass makes this many.
   static constexpr std::size_t kFirstFamilies = 128;
 
   struct Use {
@@ -33,9 +33,13 @@ class Room {
 
   // Once all are made, and there are more. Returns whether it has taken some of those.
   bool grow(const Use& use, Instant now) {
-    const std::uint64_t each_bytes = use.sums_bytes / std::max<std::size_t>(use.families, 1) + 1;
+    // The later ones are coarse, and far smaller.
+    const Use before = use.families > grown_at_.families && use.sums_bytes > grown_at_.sums_bytes ? grown_at_ : Use();
+    const std::uint64_t each_bytes =
+        (use.sums_bytes - before.sums_bytes) / std::max<std::size_t>(use.families - before.families, 1) + 1;
     if (now < grows_from_ || use.sums_bytes + each_bytes > bound_bytes(use)) return false;
-    families_ = use.families + std::min((bound_bytes(use) - use.sums_bytes) / each_bytes, use.families + 1);
+    families_ = use.families + std::min((bound_bytes(use) - use.sums_bytes) / each_bytes, 3 * use.families + 1);
+    grown_at_ = use;
     return true;
   }
 
@@ -43,9 +47,10 @@ class Room {
   static constexpr std::uint64_t kLeastBytes = 4_MiB;
   static constexpr Duration kRestAfterOverrun = 10min;
 
-  static std::uint64_t bound_bytes(const Use& use) { return std::max(use.blocks_bytes, kLeastBytes); }
+  static std::uint64_t bound_bytes(const Use& use) { return std::max(2 * use.blocks_bytes, kLeastBytes); }
 
   std::optional<std::size_t> families_;
+  Use grown_at_;
   Instant grows_from_ = Instant::min();
 };
 

@@ -5,7 +5,7 @@
 namespace th::sums {
 namespace {
 
-constexpr std::uint64_t kBlocksBytes = 1000_MiB;
+constexpr std::uint64_t kBlocksBytes = 500_MiB;
 
 // As the keeper uses it, until it rests. Returns how many of the menu's families it then has.
 std::size_t settle(Room& room, std::size_t menu, std::uint64_t each_bytes, Instant now) {

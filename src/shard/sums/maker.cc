@@ -172,11 +172,9 @@ const Series* replaced_series(const Above& node, const Recipe& recipe) {
 
 Result<std::uint8_t> add_large(const Limits& limits, const Above& stretch, const Recipe& recipe, SeriesWriter& writer) {
   std::vector<rows::Segment> blocks;
-  for (const Node* member : stretch.members) {
-    if (member == nullptr) return fail(Code::failed, "no_sums", "a member has no sums");
-    const auto found = std::ranges::find(stretch.layout->segments, member->name,
-                                         [](const rows::Segment& each) { return each.block->summary().sum; });
-    TH_ENSURE(found != stretch.layout->segments.end(), "a stretch is of its layout's blocks");
+  for (std::size_t member = 0; member < stretch.names.size(); ++member) {
+    const rows::Segment* const found = stretch.block_of(member);
+    TH_ENSURE(found != nullptr, "a stretch is of its layout's blocks");
     blocks.push_back({.block = found->block, .rows = found->rows, .order = found->order});
   }
   return make_large(limits, blocks, stretch.layout->shape, recipe, seed_of(recipe.id, stretch.name), writer);
@@ -198,20 +196,48 @@ Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, std::size_t
   const Series* const old = replaced_series(node, recipe);
   Bytes old_buffer;
   const PeakTable old_peaks = old != nullptr ? TH_TRY(reader.peaks(*old, old_buffer)) : PeakTable({}, {});
-  const std::span old_names = old != nullptr ? node.replaced->members : std::span<const std::uint64_t>();
-  for (Bytes buffer; const Node* member : node.members) {
-    const Series* const series = member != nullptr ? member->find(recipe.id) : nullptr;
+  Bytes buffer;
+  for (std::size_t member = 0; member < node.names.size(); ++member) {
+    if (const auto place = node.place_in_replaced(member, recipe.id)) {
+      TH_TRY(take(*old, {*place, *place + 1}, old_peaks));
+      continue;
+    }
+    const Series* const series = node.series_of(member, recipe.id);
     if (series == nullptr || !series->file || series->place.is_large)
       return fail(Code::failed, "no_sums", "a member has no sums");
-    const auto place = static_cast<std::uint32_t>(std::ranges::find(old_names, member->name) - old_names.begin());
-    TH_TRY(place < old_names.size() ? take(*old, {place, place + 1}, old_peaks)
-                                    : take(*series, {0, series->place.members}, TH_TRY(reader.peaks(*series, buffer))));
+    TH_TRY(take(*series, {0, series->place.members}, TH_TRY(reader.peaks(*series, buffer))));
+  }
+  if (recipe.family->is_coarse && recipe.layout != nullptr) {
+    std::vector<TopCells*> tops;
+    for (Totals& each : totals) tops.push_back(&*each.tops);
+    TH_TRY(TopCells::round_up_buckets(tops));
   }
   TH_TRY(writer.add(seed_of(recipe.id, node.name), cells, totals, recipe.layout, /*fine=*/true));
   return 0;
 }
 
 }  // namespace
+
+const Series* Above::series_of(std::size_t member, std::uint64_t family) const {
+  for (const Node* node : {members[member], passing.empty() ? nullptr : passing[member]}) {
+    const Series* const series = node != nullptr ? node->find(family) : nullptr;
+    if (series != nullptr && (!series->file || series->is_usable())) return series;
+  }
+  return nullptr;
+}
+
+std::optional<std::uint32_t> Above::place_in_replaced(std::size_t member, std::uint64_t family) const {
+  const Series* const old = replaced != nullptr ? replaced->usable(family) : nullptr;
+  if (old == nullptr || old->place.is_large) return std::nullopt;
+  const auto found = std::ranges::find(replaced->members, names[member]);
+  return found != replaced->members.end() ? std::optional(found - replaced->members.begin()) : std::nullopt;
+}
+
+const rows::Segment* Above::block_of(std::size_t member) const {
+  const auto found = std::ranges::find(layout->segments, names[member],
+                                       [](const rows::Segment& each) { return each.block->summary().sum; });
+  return found != layout->segments.end() ? &*found : nullptr;
+}
 
 Result<Made> make_block(const Limits& limits, const rows::Block& block, const rows::Shape& shape,
                         std::span<const Recipe> recipes) {

@@ -19,8 +19,17 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
 
 // A stretch or the crown.
 struct Above {
+  // Null if the member has no series of its own, or one that is damaged.
+  const Series* series_of(std::size_t member, std::uint64_t family) const;
+  // If the node that it replaces has that member, and usual sums of the family.
+  std::optional<std::uint32_t> place_in_replaced(std::size_t member, std::uint64_t family) const;
+  // Null unless the layout has it.
+  const rows::Segment* block_of(std::size_t member) const;
+
   std::uint64_t name = 0;
-  std::vector<const Node*> members;  // Some may be null.
+  std::span<const std::uint64_t> names;  // Of the members.
+  std::vector<const Node*> members;      // Some may be null.
+  std::vector<const Node*> passing;      // Empty, or more series for each. See PassingBlocks.
   // May be null. The members that it shares are taken from its file, in one read of the disk for all of them.
   const Node* replaced = nullptr;
   const rows::Layout* layout = nullptr;  // Of a stretch. It has the blocks.

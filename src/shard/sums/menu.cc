@@ -79,7 +79,9 @@ MenuItem item_for(const Job& job, const Subject& subject) {
 
 Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watched)
     : items_(std::move(items)), watched_(std::move(watched)) {
+  std::map<TableId, std::size_t> counts;
   for (const Item& item : items_) {
+    if (++counts[item->table()] > kFineItems) coarse_.insert(item->key);
     by_key_.emplace(item->key, item);
     hashes_.push_back(checksum(encode(*item)));
   }

@@ -28,9 +28,9 @@ void SeenPeaks::take(const WindowPlan::Span& span, const PeakTable& table) {
   table.raise(span.members, of(span.role));
   table.raise(span.sure, sure);
   const std::vector<Part::Outline>& members = span.part->outlines;
-  for (std::uint32_t at = span.members.begin; !members.empty() && at < span.members.end; ++at) {
+  for (std::uint32_t at = span.inside.begin; at < span.inside.end; ++at) {
     const std::uint32_t first = at;
-    while (at < span.members.end && members[at].is_clean) ++at;
+    while (at < span.inside.end && members[at].is_clean) ++at;
     if (first < at) table.raise({first, at}, sure);
   }
 }

@@ -26,7 +26,7 @@ std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uin
                               : top_cells > 0                        ? kStepsOfAFilteredTop
                                                                      : kSteps;
   const std::size_t usual =
-      recipe.family->by_blocks ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps);
+      recipe.family->is_coarse ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps);
   // A small `block_rows` scales all sizes down.
   const std::size_t for_cells =
       (cells * kRowsOfACell + top_cells) * std::min(limits.block_rows, kUsualBlockRows) / kUsualBlockRows;

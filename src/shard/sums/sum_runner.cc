@@ -152,7 +152,9 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
 
   Reading reading(env_, setup, subject, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
-  const bool lacks = cost.unmade_rows > env_.limits.block_rows / 16;
+  // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.
+  const bool lacks = cost.unmade_rows > env_.limits.block_rows / 16 &&
+                     (!menu->is_coarse(subject.key) || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
   count(lacks);
   if (lacks && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
       env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor) {

@@ -35,7 +35,7 @@ class SummingHost : public Host {
     runners_.emplace_back(env(), scheduler()).attach(demand_, [this] { return menu_; });
   }
 
-  void list(const Job& job, bool by_blocks = false) {
+  void list(const Job& job, bool is_coarse = false) {
     const Subject subject = subject_of(*program(), job, *versions()[0]->find(kTable)->layout->shape, 1min).value();
     std::vector<Menu::Item> items = menu_->items();
     std::vector<Menu::Keys> watched = menu_->watched();
@@ -44,10 +44,13 @@ class SummingHost : public Host {
       watched.push_back(std::make_shared<const Watched>(
           subject.key.function, encode(std::vector{WatchedList{.editions = {audit(items.back())}}})));
     menu_ = std::make_shared<const Menu>(items.size(), items, watched);
-    families_.push_back({items.back(), program(), menu_->layouts_of(subject.key), by_blocks});
+    families_.push_back({items.back(), program(), menu_->layouts_of(subject.key), is_coarse});
   }
   // Of the functions that are listed from now on.
   void watch_tops() { watches_ = true; }
+  void make_coarse(bool is_coarse) {
+    for (Family& family : families_) family.is_coarse = is_coarse;
+  }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took.
@@ -262,6 +265,48 @@ TEST(SumRunner, ATopInACompositeOrderIsSummedWhole) {
   host.list(unranked);
   host.keep();
   EXPECT_LT(host.expect_same(job, host.versions(), /*counted=*/true).value(), 3000U);
+}
+
+TEST(SumRunner, CoarseFamiliesAgreeWithAScanThroughEveryChange) {
+  constexpr std::array kSome{"/totals", "/highs", "/by-row", "/uneven", "/labels", "/names"};
+  for (std::uint64_t seed = 0; seed < 2 * kSome.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed < kSome.size() ? 64 : 256);
+    const char* const route = kSome[seed % kSome.size()];
+    host.load(4000);
+    if (seed % 4 != 0) host.watch_tops();
+    for (const char* filter : kFilters) host.list(job_for(route, filter));
+    for (int round = 0; round < 8; ++round) {
+      host.make_coarse(host.random().chance(0.8));
+      host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(20)));
+      change_something(host);
+      for (int call = 0; call < 5; ++call) {
+        const std::int64_t from = host.below(host.clock()) - 400;
+        host.expect_same(job_for(route, window(from, from + host.below(host.clock())) + host.random().pick(kFilters)));
+      }
+    }
+  }
+  for (const char* probe : {"sums.passing_block_made", "sums.block_cut_from_above"})
+    EXPECT_GT(probe_counts()[probe], 200U) << probe;
+}
+
+TEST(SumRunner, ACoarseFamilyKeepsOnlyItsStretchesAndRemakesThemFromOneBlock) {
+  SummingHost host(1, 256);
+  const Job job = job_for("/totals", window(1500, 9700));
+  host.load(9000, 0);
+  host.list(job);
+  const int all_steps = host.keep();
+  const std::size_t fine_files = host.files().size();
+  host.make_coarse(true);
+  host.keep();
+  host.world().run_for(1min);
+  host.keep();
+  EXPECT_LT(host.files().size(), fine_files / 2);
+  EXPECT_LT(host.expect_same(job).value(), 1500U);
+  host.erase(4000);
+  PartitionStore store(host.env());
+  host.reopen_in(store);
+  EXPECT_LT(host.keep(), all_steps / 4);
 }
 
 // Here a cut is known only to a strip.

@@ -32,6 +32,18 @@ std::string path_of(const std::string& folder, std::uint64_t number) {
   return fmt::format("{}/{}{}", folder, number, kSuffix);
 }
 
+// A node replaces its rival at once, so it takes all that the rival has, which would otherwise come from rows again.
+std::vector<Recipe> batch_for(const Index& index, const Agenda::Entry& entry, std::span<const Recipe> recipes) {
+  if (entry.level != Level::stretch) return Agenda::lacking(index, entry, recipes, kMostFamiliesAtOnce);
+  std::vector<Recipe> lacked = Agenda::lacking(index, entry, recipes, SIZE_MAX);
+  const Node* const rival = index.rival(entry.level, entry.members);
+  std::size_t others = 0;
+  std::erase_if(lacked, [&](const Recipe& recipe) {
+    return (rival == nullptr || rival->usable(recipe.id) == nullptr) && ++others > 2 * kMostFamiliesAtOnce;
+  });
+  return lacked;
+}
+
 }  // namespace
 
 Counters::Counters(Env& env)
@@ -114,6 +126,7 @@ Result<> TableSums::discard() {
   is_discarded_ = true;
   publish({});
   cached_.clear();
+  passing_.clear();
   size_bytes_ = 0;
   if (TH_TRY(env_.disk.list(folder_)).empty()) return env_.disk.remove(folder_);
   TH_TRY(env_.disk.remove(folder_));
@@ -148,7 +161,8 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   // Most new layouts differ only in their dead rows.
   std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
                                       static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));
-  for (const Recipe& recipe : recipes) state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id));
+  for (const Recipe& recipe : recipes)
+    state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id + (recipe.family->is_coarse ? 1 : 0)));
   for (const auto& block : delta->removed()) {
     if (Agenda::is_summed(*block, env_.limits.block_rows))
       state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
@@ -159,16 +173,22 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   forget_coming(*version.layout, wish.purges);
   if (std::exchange(state_, state) != state) start_over();
   if (is_done_ && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges))) return Progress{true};
-  const Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
+  Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
+  agenda.resume_at(resumed_at_);
   const Result<Progress> progress = take_step(agenda, recipes, *version.layout, wish);
   if (!progress) start_over();
   is_done_ = progress && progress->is_done;
+  if (is_done_) {
+    last_stretch_ = 0;
+    passing_.clear();
+  }
   return progress;
 }
 
 void TableSums::start_over() {
   is_done_ = false;
   made_entries_ = 0;
+  resumed_at_ = last_stretch_;
 }
 
 bool TableSums::rests(Instant until, const Wish& wish) {
@@ -203,7 +223,7 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
     publish(*std::move(pruned));
   }
   if (next != nullptr && unsaved_ < kMostUnsaved) {
-    TH_TRY(make(*next, Agenda::lacking(*index(), *next, recipes, kMostFamiliesAtOnce), layout, wish.is_led));
+    TH_TRY(make(*next, batch_for(*index(), *next, recipes), layout, wish.is_led));
     forget_pages(/*below=*/next->level);
     if (wish.is_led) counters_.made_at = env_.loop.now();
     if (next->block != nullptr && !wish.is_led) next->block->pass_by();
@@ -242,13 +262,23 @@ Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> rec
                          bool is_led) {
   const Instant began = env_.loop.now();
   const std::shared_ptr<const Index> known = index();
-  Above above{.name = entry.name, .replaced = known->rival(entry.level, entry.members)};
+  Above above{.name = entry.name, .names = entry.members, .replaced = known->rival(entry.level, entry.members)};
   for (const std::uint64_t name : entry.members)
     above.members.push_back(known->find(entry.level == Level::crown ? Level::stretch : Level::block, name));
   if (entry.level == Level::stretch) above.layout = &layout;
+  if (above.layout != nullptr &&
+      std::ranges::any_of(recipes, [](const Recipe& each) { return each.family->is_coarse; })) {
+    last_stretch_ = entry.name;
+    if (TH_TRY(passing_.make_next(env_.limits, above, recipes))) {
+      counters_.blocks_made.Increment();
+      counters_.making_s.Increment(std::chrono::duration<double>(env_.loop.now() - began).count());
+      return {};
+    }
+  }
   Made made = TH_TRY(entry.block != nullptr
                          ? make_block(env_.limits, *entry.block, *layout.shape, recipes)
                          : make_above(env_.limits, above, recipes, layout.segments[0].block->cache().open_files()));
+  if (entry.level == Level::stretch) passing_.forget(made);
   if (entry.level == Level::crown) crown_rests_until_ = env_.loop.now() + rest_after_writing(made.bytes.size());
   return keep(entry, recipes, std::move(made), began, is_led);
 }

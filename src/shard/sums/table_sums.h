@@ -5,7 +5,7 @@
 #include "shard/sums/agenda.h"
 #include "shard/sums/cover.h"
 #include "shard/sums/images.h"
-#include "shard/sums/maker.h"
+#include "shard/sums/passing_blocks.h"
 
 namespace prometheus {
 class Counter;
@@ -99,6 +99,10 @@ class TableSums {
   std::uint64_t state_ = 0;       // A hash of all that the last step depended on. The next three are for it.
   std::size_t made_entries_ = 0;  // The first of the agenda, which lack nothing.
   bool is_done_ = false;
+  // A long menu gains items all the time, so its making goes round and does not start from the newest stretch again.
+  std::uint64_t resumed_at_ = 0;
+  std::uint64_t last_stretch_ = 0;
+  PassingBlocks passing_;
   std::optional<Instant> put_off_until_;
   Instant crown_rests_until_;
   Instant index_rests_until_;

@@ -14,6 +14,10 @@ using Top = TopLayout::Top;
 // A record is a series of runs of cells. Each starts with a byte: the width of its values, or this plus the shift of
 // its floating bytes.
 constexpr std::uint8_t kFloating = 0x80;
+// Or this plus the shift of values of two bytes.
+constexpr std::uint8_t kScaled = 0x40;
+constexpr int kMostScaledShift = 47;
+constexpr int kScaledBits = 14;  // Each member may add a unit.
 
 auto bad_record() { return fail(Code::corrupt, "bad_record", "a record of a top is damaged"); }
 
@@ -63,6 +67,20 @@ bool is_of(const Top& top, const Emitted& emitted) {
 void follow(KnownSlots& known, const Emitted& emitted, const TopLayout& layout) {
   if (std::exchange(known.edition, emitted.texts.edition()) != emitted.texts.edition()) known.by_code.clear();
   known.by_code.resize(layout.tops().size());
+}
+
+// False, having done nothing, unless that is exact and shorter.
+bool append_scaled(std::span<const std::int64_t> values, Bytes& out) {
+  std::uint64_t bits = 0;
+  for (const std::int64_t value : values) bits |= static_cast<std::uint64_t>(value);
+  const int shift = std::min(std::countr_zero(bits), kMostScaledShift);
+  if (bits <= INT16_MAX || bits >> shift > INT16_MAX) return false;
+  out.push_back(static_cast<char>(kScaled + shift));
+  for (const std::int64_t value : values) {
+    const auto units = static_cast<std::int16_t>(value >> shift);
+    out.append(reinterpret_cast<const char*>(&units), sizeof units);
+  }
+  return true;
 }
 
 // Calls `use(run, are_buckets)` for each run of a record, while that is true.
@@ -141,17 +159,35 @@ Result<> TopCells::add(std::string_view record, int sign) {
     if (record.empty()) return false;
     const auto form = static_cast<std::uint8_t>(record.front());
     const bool is_floating = are_buckets && form >= kFloating && form <= kFloating + kMostFloatingShift;
-    const std::uint8_t width = is_floating ? 1 : form;
+    const bool is_scaled = form > kScaled && form <= kScaled + kMostScaledShift;
+    const std::uint8_t width = is_floating ? 1 : is_scaled ? 2 : form;
     const std::string_view values = record.substr(1, run.size() * width);
     if (!std::has_single_bit(width) || width > sizeof run[0] || values.size() != run.size() * width) return false;
     record.remove_prefix(1 + values.size());
     if (are_buckets && planted(PlantedFault::wrong_bound)) return true;
     is_rounded_ |= is_floating;
-    fits &= is_floating ? add_floating(values, form - kFloating, sign, run) : add_exactly({width, values}, sign, run);
+    fits &= is_floating ? add_floating(values, form - kFloating, sign, run)
+            : is_scaled ? add_scaled(values, form - kScaled, sign, run)
+                        : add_exactly({width, values}, sign, run);
     return true;
   });
   if (!is_sound) return bad_record();
   return fits ? Result<>() : beyond_64_bits();
+}
+
+Result<> TopCells::round_up_buckets(std::span<TopCells* const> members) {
+  TopCells total(*members[0]->layout_);
+  for (const TopCells* member : members) TH_TRY(total.add(*member));
+  for (const Top& top : total.layout_->tops()) {
+    const std::int64_t highest = extremes_of(total.cells().subspan(top.first_bucket(), top.list.buckets())).highest;
+    const auto shift = static_cast<int>(std::bit_width(static_cast<std::uint64_t>(highest) >> kScaledBits));
+    const std::int64_t below_a_unit = shift <= kMostScaledShift ? (std::int64_t{1} << shift) - 1 : 0;
+    for (TopCells* member : members) {
+      for (std::int64_t& sum : std::span(member->cells_).subspan(top.first_bucket(), top.list.buckets()))
+        sum = (sum + below_a_unit) & ~below_a_unit;
+    }
+  }
+  return {};
 }
 
 void TopCells::clear() {
@@ -162,6 +198,7 @@ void TopCells::clear() {
 void TopCells::write(Bytes& out, bool fine) const {
   TH_CHECK(!is_rounded_);
   for_each_run(*layout_, cells(), [&](std::span<const std::int64_t> run, bool are_buckets) {
+    if (fine && are_buckets && append_scaled(run, out)) return true;
     if (fine || !are_buckets || extremes_of(run).lowest < 0) return append_run(run, out), true;
     const std::size_t form = out.size();
     out.push_back(0);

@@ -60,6 +60,10 @@ class TopCells {
   Result<> add(std::string_view record, int sign);
   void clear();
 
+  // Raises their buckets to multiples of a unit in which their total fits two bytes, as a fine record then stores it.
+  // They have one layout, and are upper bounds from then on.
+  static Result<> round_up_buckets(std::span<TopCells* const> members);
+
   // Appends a record. A `fine` one is exact, and any other has its buckets in floating bytes. Not for cells that have
   // taken such a record: theirs are upper bounds, which cannot be subtracted again.
   void write(Bytes& out, bool fine) const;

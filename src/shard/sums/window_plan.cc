@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "base/check.h"
+
 namespace th::sums {
 namespace {
 
@@ -123,16 +125,34 @@ class Planner {
         ++at;
         continue;
       }
-      Run run{at, at};
-      for (; series != nullptr && run.end < outlines.size() && is_inside(outlines[run.end]); ++run.end)
-        plan_.summed_rows += outlines[run.end].rows;
+      // A coarse family has no series in the block, so a cut moves to its nearer end.
+      const auto takes_cut = [&](std::uint32_t member) {
+        return part.level == Index::Level::stretch && member < outlines.size() && !is_inside(outlines[member]) &&
+               series_of_block(part.members[member], family_) == nullptr &&
+               is_mostly_inside({&part.members[member], 1});
+      };
+      Run inside{at, at};
+      if (series != nullptr && takes_cut(at)) inside = {at + 1, at + 1};
+      while (series != nullptr && inside.end < outlines.size() && is_inside(outlines[inside.end])) ++inside.end;
+      Run run{at, inside.end + (series != nullptr && takes_cut(inside.end) ? 1 : 0)};
+      for (std::uint32_t member = run.begin; member < run.end; ++member) plan_.summed_rows += outlines[member].rows;
+      if (run.begin < inside.begin) TH_TRY(subtract_outside(part.members[run.begin]));
+      if (inside.end < run.end) TH_TRY(subtract_outside(part.members[inside.end]));
       if (run.size() > 0) {
-        add_span({&part, series, run, Role::counted});
+        add_span({.part = &part, .series = series, .members = run, .role = Role::counted, .inside = inside});
       } else {
-        TH_TRY(add(part.members[run.end++]));
+        TH_TRY(add_member(part.members[run.end++], /*is_summed=*/series != nullptr));
       }
       at = run.end;
     }
+    return {};
+  }
+
+  // Nothing need wait for the series of a block whose stretch has one.
+  Result<> add_member(const Part& member, bool is_summed) {
+    const std::uint64_t unmade_rows = plan_.unmade_rows;
+    TH_TRY(add(member));
+    if (is_summed && member.block != nullptr) plan_.unmade_rows = unmade_rows;
     return {};
   }
 
@@ -160,6 +180,7 @@ class Planner {
   // The rows of a block that a record has counted though they lie outside the window.
   Result<> subtract_outside(const Part& block) {
     if (window_.contains(block.orders)) return {};
+    TH_PROBE("sums.block_cut_from_above");
     const auto subtract = [&](Range orders) -> Result<> {
       if (orders.overlaps(block.orders))
         add_edge(*block.block, TH_TRY(locate_(*block.block, orders)).outer, orders, Role::subtracted);
@@ -175,7 +196,7 @@ class Planner {
       const auto blocks =
           std::span(part.members).subspan(number * step, std::min(step, part.members.size() - number * step));
       if (!is_mostly_inside(blocks)) {
-        for (const Part& block : blocks) TH_TRY(add(block));
+        for (const Part& block : blocks) TH_TRY(add_member(block, /*is_summed=*/true));
         continue;
       }
       if (plan_.spans.empty() || plan_.spans.back().part != &part || plan_.spans.back().members.end != number)

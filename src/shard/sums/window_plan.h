@@ -29,6 +29,7 @@ struct WindowPlan {
     Role role;                   // `counted` or `subtracted`.
     rows::Run summed = members;  // Their sums are those of the record `end`, less those of the record `begin`.
     rows::Run sure = {};         // Of a block: the steps whose rows are all live and in the window.
+    rows::Run inside = {};       // Above the blocks: the members that the window does not cut.
   };
 
   // The rows of a run whose orders are in a range.
