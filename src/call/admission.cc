@@ -36,7 +36,7 @@ constexpr double kPacingGain = 1.25;
 constexpr int kReviewsInTheMean = 16;
 constexpr Duration kLongestReviewGap = 80ms;
 
-// A kind that has not run lately gets one call past a full window, to show whether it is still quick. Such probes take
+// A kind that has no call running gets one past a full window, to show whether it is quick. Such probes take
 // one part in this many of a core, or a storm on a thousand routes would consist of them.
 constexpr int kPauseForProbe = 16;
 // Nothing but their deadlines holds stragglers back, so they may crowd each other out. That is worth it if at least one
@@ -61,6 +61,7 @@ Admission::Admission(Env& env, Decided decided)
       decided_(std::move(decided)),
       prompt_(env.limits.call_wait_target),
       patient_(env.limits.call_wait_target),
+      stuck_(env.limits.call_wait_target),
       waiting_gauge_(env.metrics.gauge("waiting_calls", "Calls that wait at this node for their turn to start")),
       refusals_(refusals(env, "backlog")),
       stragglers_(
@@ -79,7 +80,13 @@ Admission::Kind& Admission::kind_of(Key key) {
   // At least half of these are idle.
   if (kinds_.size() >= env_.limits.running_calls + 2 * calls_.size())
     std::erase_if(kinds_, [](const auto& one) { return one.second.open_calls == 0; });
-  return kinds_.emplace(key, Kind{.cost = key.is_query ? kGuessedQueryCost : kGuessedCost}).first->second;
+  const Kind kind{.lane = key.is_patient ? &patient_ : &prompt_,
+                  .cost = key.is_query ? kGuessedQueryCost : kGuessedCost};
+  return kinds_.emplace(key, kind).first->second;
+}
+
+std::size_t Admission::held_calls() const {
+  return prompt_.line.size() + patient_.line.size() + stuck_.line.size() + hopeless_.size();
 }
 
 bool Admission::is_lately(Instant at) const { return at > env_.loop.now() - kRetryAfter; }
@@ -94,18 +101,18 @@ bool Admission::is_overloaded(const Lane& lane, PrincipalId principal) const {
 void Admission::arrive(Key key, Number number, Duration time_left, std::uint32_t lot) {
   const Limits& limits = env_.limits;
   const Instant now = env_.loop.now();
-  Lane& lane = key.is_patient ? patient_ : prompt_;
+  Kind& kind = kind_of(key);
+  Lane& lane = *kind.lane;
   lane.window.advance(now);
   if (lane.line.empty()) renew_trust(lane);
 
-  Kind& kind = kind_of(key);
   ++kind.open_calls;
   const PrincipalId principal = principal_of(key.flow);
   // A shorter deadline is divided as the default one is. No call takes more of a window than one core could do in it.
   const Window::Claim claim{
       std::min(kind.cost, limits.call_wait_target),
       scaled(limits.call_wait_target, std::min(1.0, time_left * 1.0 / Limits().default_deadline))};
-  Call& call = calls_.emplace(number, Call{number, principal, lane, kind, claim, now, now + time_left}).first->second;
+  Call& call = calls_.emplace(number, Call{number, principal, kind, claim, now, now + time_left}).first->second;
   if ((lane.line.empty() && has_room(lane)) || may_pass(call)) return start(call);
   join_line(call, lot);
   // Each keeps a connection, and the rest of those are for running calls, writes, health checks and newcomers.
@@ -130,31 +137,31 @@ bool Admission::has_room(const Lane& lane) const {
 
 // Whether the call may start although the window is full, or others wait.
 bool Admission::may_pass(const Call& call) const {
-  const Lane& lane = call.lane;
+  const Lane& lane = *call.kind.lane;
   const Instant now = env_.loop.now();
   // A principal's only patient call does not wait for another's scan of a minute.
   if (&lane == &patient_ && !lane.running.contains(call.principal)) return true;
-  if (!call.kind.is_quick || !lane.window.has_room_beside(lane.quick)) return false;
+  if (!lane.window.has_room_beside(lane.quick)) return false;
   return is_proven(call.kind) ||
          (call.kind.load.calls == 0 && lane.probes_paid_at < now + env_.limits.call_wait_target);
 }
 
 bool Admission::is_proven(const Kind& kind) const {
-  return kind.finished_at > env_.loop.now() - env_.limits.call_wait_target;
+  return kind.is_quick && kind.finished_at > env_.loop.now() - env_.limits.call_wait_target;
 }
 
 // In an overload there are calls enough that are nearly sure to finish. Otherwise a good chance will do.
 bool Admission::has_time(const Call& call) const {
-  const Duration wait = call.lane.window.likely_wait(call.claim.target);
+  const Duration wait = call.kind.lane->window.likely_wait(call.claim.target);
   const Duration likely = wait + call.kind.work;
-  const Duration spare = is_overloaded(call.lane, call.principal) ? wait + call.kind.work / 2 : likely / 4;
+  const Duration spare = is_overloaded(*call.kind.lane, call.principal) ? wait + call.kind.work / 2 : likely / 4;
   // The calls of its kind may take most of their time, and another must still get its chance.
   return call.deadline - env_.loop.now() > std::min(likely + spare, 3 * call.claim.target);
 }
 
 // A principal who has its whole share of the window running waits for the target, and one with less for so much less.
 Priority Admission::priority_of(const Call& call) const {
-  const Lane& lane = call.lane;
+  const Lane& lane = *call.kind.lane;
   const double used = lane.running.at(call.principal) * static_cast<double>(lane.running.size()) / lane.window.size();
   const Duration time_left = call.deadline - call.started;
   const Duration due_in = scaled(call.claim.target, std::min(used, 1.0)) + kDelayForCost * call.kind.cost;
@@ -163,19 +170,17 @@ Priority Admission::priority_of(const Call& call) const {
 }
 
 void Admission::start(Call& call) {
-  Lane& lane = call.lane;
-  const Window::Load load{1, call.claim.cost};
+  Lane& lane = *call.kind.lane;
+  const Duration cost = call.claim.cost;
   if (!lane.window.has_room() && !is_proven(call.kind))
-    lane.probes_paid_at = std::max(lane.probes_paid_at, env_.loop.now()) + kPauseForProbe * load.cost;
+    lane.probes_paid_at = std::max(lane.probes_paid_at, env_.loop.now()) + kPauseForProbe * cost;
   call.state = State::running;
   call.started = env_.loop.now();
   call.kind.running.emplace(call.started, call.number);
-  call.kind.load.add(load);
-  if (call.kind.is_quick) lane.quick.add(load);
+  count(call, +1);
   lane.window.start(call.claim);
-  lane.running[call.principal] += load.cost;
-  lane.started_since_review += load.cost;
-  lane.line.charge(call.principal, load.cost);
+  lane.started_since_review += cost;
+  lane.line.charge(call.principal, cost);
   decided_(call.number, priority_of(call));
 }
 
@@ -183,7 +188,7 @@ void Admission::start(Call& call) {
 
 void Admission::join_line(Call& call, std::uint32_t lot) {
   TH_PROBE("call_waited_at_door");
-  Lane& lane = call.lane;
+  Lane& lane = *call.kind.lane;
   const bool goes_by_lot = is_overloaded(lane, call.principal) ||
                            lane.line.waiting_cost(call.principal) > kWindowsInABacklog * lane.window.usual_size();
   // A kind that was shed for its guessed cost would never show its true one.
@@ -194,13 +199,13 @@ void Admission::join_line(Call& call, std::uint32_t lot) {
 }
 
 void Admission::leave_line(Call& call) {
-  call.lane.line.remove(call.entry);
+  call.kind.lane->line.remove(call.entry);
   call.kind.waiting.erase(call.number);
-  call.lane.held_back_at = env_.loop.now();
+  call.kind.lane->held_back_at = env_.loop.now();
 }
 
 void Admission::note_refusal(const Call& call) {
-  call.lane.principals_refused_at[call.principal] = call.lane.refused_at = env_.loop.now();
+  call.kind.lane->principals_refused_at[call.principal] = call.kind.lane->refused_at = env_.loop.now();
 }
 
 void Admission::admit(Call& call) {
@@ -219,7 +224,7 @@ void Admission::move_past_line(Kind& kind) {
   while (!kind.waiting.empty()) {
     Call& oldest = calls_.at(*kind.waiting.begin());
     if (!may_pass(oldest)) return;
-    admit(is_overloaded(oldest.lane, oldest.principal) ? calls_.at(*kind.waiting.rbegin()) : oldest);
+    admit(is_overloaded(*kind.lane, oldest.principal) ? calls_.at(*kind.waiting.rbegin()) : oldest);
   }
 }
 
@@ -229,7 +234,7 @@ void Admission::free_a_connection() {
 
 // Its client may well come straight back, so a call that has not waited long stays, and new connections wait instead.
 bool Admission::shed_one() {
-  const FairLine& longer = prompt_.line.size() >= patient_.line.size() ? prompt_.line : patient_.line;
+  const FairLine& longer = *std::ranges::max({&prompt_.line, &patient_.line, &stuck_.line}, {}, &FairLine::size);
   const Number oldest = std::min(longer.empty() ? UINT64_MAX : longer.first_to_shed(),
                                  hopeless_.empty() ? UINT64_MAX : *hopeless_.begin());
   if (env_.loop.now() - calls_.at(oldest).arrived < kShortestHold) return false;
@@ -240,36 +245,63 @@ bool Admission::shed_one() {
 // ---- Ending
 
 void Admission::leave(Number number, Ending ending) {
-  auto left = calls_.extract(number);
-  Call& call = left.mapped();
-  if (call.state == State::running) {
+  Call& call = calls_.at(number);
+  Kind& kind = call.kind;
+  const State state = call.state;
+  if (state == State::running) {
     end(call, ending);
-    move_line(call.lane);
-    move_past_line(call.kind);
-  } else if (call.state == State::waiting) {
+  } else if (state == State::waiting) {
     leave_line(call);
     note_refusal(call);
     refusals_.Increment();
-  } else if (call.state == State::hopeless) {
+  } else if (state == State::hopeless) {
     hopeless_.erase(number);
     refusals_.Increment();
   }
-  --call.kind.open_calls;
+  calls_.erase(number);
+  if (state == State::running) {
+    move_line(*kind.lane);
+    move_past_line(kind);
+  }
+  --kind.open_calls;
+}
+
+void Admission::count(const Call& call, int times) {
+  Lane& lane = *call.kind.lane;
+  const Window::Load load{1, call.claim.cost};
+  call.kind.load.add(load, times);
+  if (call.kind.is_quick) lane.quick.add(load, times);
+  if ((lane.running[call.principal] += times * load.cost) == 0us) lane.running.erase(call.principal);
 }
 
 void Admission::stop_counting(Call& call) {
-  const Window::Load load{1, call.claim.cost};
   call.kind.running.erase({call.started, call.number});
-  call.kind.load.add(load, -1);
-  if (call.kind.is_quick) call.lane.quick.add(load, -1);
-  if ((call.lane.running.at(call.principal) -= load.cost) == 0us) call.lane.running.erase(call.principal);
-  call.lane.window.advance(env_.loop.now());
+  count(call, -1);
+  call.kind.lane->window.advance(env_.loop.now());
+}
+
+// Does nothing to a kind that is elsewhere.
+void Admission::change_lane(Kind& kind, Lane& from, Lane& to) {
+  if (kind.lane != &from) return;
+  for (const auto& [started, number] : kind.running) {
+    count(calls_.at(number), -1);
+    from.window.give_back(calls_.at(number).claim, 0us);
+  }
+  kind.lane = &to;
+  for (const auto& [started, number] : kind.running) {
+    count(calls_.at(number), +1);
+    to.window.start(calls_.at(number).claim);
+  }
+  for (const Number number : kind.waiting) {
+    from.line.remove(calls_.at(number).entry);
+    to.line.add(calls_.at(number).entry);
+  }
 }
 
 // How long calls like this one should wait from now on. Those whose work takes most of their time can wait little.
 Duration Admission::aim_of(const Call& call) const {
   const Duration spare = std::max<Duration>(call.deadline - call.arrived - call.kind.work, 0us);
-  const double patience = is_overloaded(call.lane, call.principal) ? kTargetInAnOverload : 1;
+  const double patience = is_overloaded(*call.kind.lane, call.principal) ? kTargetInAnOverload : 1;
   return scaled(std::clamp(spare / 3, call.claim.target / 4, call.claim.target), patience);
 }
 
@@ -277,19 +309,22 @@ void Admission::end(Call& call, const Ending& ending) {
   const Instant now = env_.loop.now();
   const Duration took = now - call.started;
   Kind& kind = call.kind;
-  Window& window = call.lane.window;
+  const bool hung =
+      ending.kind == Ending::Kind::timed_out || (ending.kind == Ending::Kind::failed && 2 * took >= call.claim.target);
+  if (hung && kind.finished_at <= call.started) change_lane(kind, prompt_, stuck_);
+  if (ending.kind == Ending::Kind::finished) change_lane(kind, stuck_, prompt_);
+  Window& window = kind.lane->window;
   stop_counting(call);
-  if (ending.kind == Ending::Kind::untelling) return window.give_back(call.claim, took);
-  if (ending.kind == Ending::Kind::timed_out) {
-    // One that timed out while others of its kind were quick has met trouble of its own.
-    if (kind.is_quick && kind.finished_at > call.started) return window.give_back(call.claim, took);
-    set_quick(call.lane, kind, false);
+  // One that timed out while others of its kind were quick has met trouble of its own.
+  if (ending.kind == Ending::Kind::timed_out && !(kind.is_quick && kind.finished_at > call.started)) {
+    set_quick(kind, false);
     return window.time_out(call.claim, took);
   }
-  call.lane.line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
+  if (ending.kind != Ending::Kind::finished) return window.give_back(call.claim, took);
+  call.kind.lane->line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
   learn(kind, ending);
   window.finish({call.claim.cost, aim_of(call)}, took, ending.work, kind.cost);
-  set_quick(call.lane, kind, 2 * took < call.claim.target);
+  set_quick(kind, 2 * took < call.claim.target);
   kind.finished_at = now;
   if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {
     kind.straggler_credit = std::min(kind.straggler_credit + kStragglersForQuickCall, kMostStragglerCredit);
@@ -308,8 +343,8 @@ void Admission::learn(Kind& kind, const Ending& ending) {
   move_towards(kind.work, kCostOfAnyCall + ending.work);
 }
 
-void Admission::set_quick(Lane& lane, Kind& kind, bool is_quick) {
-  if (std::exchange(kind.is_quick, is_quick) != is_quick) lane.quick.add(kind.load, is_quick ? 1 : -1);
+void Admission::set_quick(Kind& kind, bool is_quick) {
+  if (std::exchange(kind.is_quick, is_quick) != is_quick) kind.lane->quick.add(kind.load, is_quick ? 1 : -1);
 }
 
 // ---- Reviewing
@@ -319,7 +354,7 @@ void Admission::review() {
   const Duration gap = now - std::exchange(reviewed_at_, now);
   between_reviews_ += (std::min(gap, kLongestReviewGap) - between_reviews_) / kReviewsInTheMean;
   for (auto& [key, kind] : kinds_) review_running(kind);
-  for (Lane* const lane : {&prompt_, &patient_}) {
+  for (Lane* const lane : {&prompt_, &patient_, &stuck_}) {
     lane->started_since_review = {};
     lane->window.advance(now);
     move_line(*lane);
@@ -334,13 +369,13 @@ void Admission::review_running(Kind& kind) {
     Call& call = calls_.at(kind.running.begin()->second);
     const Duration age = now - call.started;
     if (2 * age < call.claim.target) return;
-    if (call.started >= kind.overtaken_before || kind.straggler_credit < 1) return set_quick(call.lane, kind, false);
+    if (call.started >= kind.overtaken_before || kind.straggler_credit < 1) return set_quick(kind, false);
     if (age < call.claim.target / 2 + kind.work) return;
     --kind.straggler_credit;
     stragglers_.Increment();
     stop_counting(call);
     call.state = State::straggling;
-    call.lane.window.give_back(call.claim, call.claim.target + kind.work);
+    call.kind.lane->window.give_back(call.claim, call.claim.target + kind.work);
   }
 }
 

@@ -27,9 +27,10 @@ namespace th {
 // so calls then go by lot. A key has the same lot at every door, as a user has in DAGOR. So a call either starts at
 // once, or its repeats lose too, and none takes the hosts' time when its client is about to give up.
 //
-// Two rules keep calls that hang, as on a cold host or a lost partition, from shutting out those that could be served.
-// A kind of call that comes back quickly may run beside a full window. And a call that a later one of its kind has
-// overtaken, while no host had a queue, is a *straggler*, which is set aside.
+// Calls that hang, as in a loop, on a cold host or on a lost partition, use up places and leave none. Three rules keep
+// them from shutting out those that could be served. A kind of call that comes back quickly may run beside a full
+// window. A call that a later one of its kind has overtaken, while no host had a queue, is a *straggler*, which is set
+// aside. And a kind that has ceased to finish any is *stuck*: its calls have a window and a line apart until one does.
 class Admission {
  public:
   using Number = FairLine::Number;
@@ -49,6 +50,7 @@ class Admission {
     enum class Kind : std::uint8_t {
       finished,
       timed_out,
+      failed,     // In another way, as when its function has used up its CPU.
       untelling,  // It says nothing about the load, as when its result was already stored.
     };
     Kind kind = Kind::untelling;
@@ -91,6 +93,7 @@ class Admission {
     std::map<PrincipalId, Instant> principals_refused_at;
   };
   struct Kind {
+    Lane* lane;     // Of all its calls.
     Duration cost;  // These two are typical values.
     Duration work{};
     int samples = 0;
@@ -107,7 +110,6 @@ class Admission {
   struct Call {
     Number number;
     PrincipalId principal;
-    Lane& lane;
     Kind& kind;
     Window::Claim claim;
     Instant arrived;
@@ -120,7 +122,7 @@ class Admission {
   Kind& kind_of(Key key);
   bool is_lately(Instant at) const;
   bool is_overloaded(const Lane& lane, PrincipalId principal) const;
-  std::size_t held_calls() const { return prompt_.line.size() + patient_.line.size() + hopeless_.size(); }
+  std::size_t held_calls() const;
   void renew_trust(Lane& lane) const;
   bool has_room(const Lane& lane) const;
   bool may_pass(const Call& call) const;
@@ -135,17 +137,20 @@ class Admission {
   void move_line(Lane& lane);
   void move_past_line(Kind& kind);
   bool shed_one();
+  static void count(const Call& call, int times);
   void stop_counting(Call& call);
+  void change_lane(Kind& kind, Lane& from, Lane& to);
   Duration aim_of(const Call& call) const;
   void end(Call& call, const Ending& ending);
   static void learn(Kind& kind, const Ending& ending);
-  static void set_quick(Lane& lane, Kind& kind, bool is_quick);
+  static void set_quick(Kind& kind, bool is_quick);
   void review_running(Kind& kind);
 
   Env& env_;
   Decided decided_;
   Lane prompt_;
   Lane patient_;
+  Lane stuck_;
   std::map<Key, Kind> kinds_;
   absl::node_hash_map<Number, Call> calls_;
   absl::btree_set<Number> hopeless_;  // They only wait for their deadlines.

@@ -22,6 +22,8 @@ struct Source {
   int weight = 1;      // Each takes as long as this many usual calls.
   bool hangs = false;  // Outside the queue, until its deadline.
   Duration deadline = kDeadline;
+  Duration fails_after{};
+  Duration detour{};  // Outside the queue.
 };
 
 // One door in front of one queue, which serves `capacity` usual calls a second after a round trip. The seed draws both.
@@ -138,10 +140,13 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     const Duration time_left = call.due + call.source.deadline - world_.elapsed();
     tally_of(number).repeats_started += call.is_repeat ? 1 : 0;
     const auto time_out = [this, number] { admission_.leave(number, {Ending::Kind::timed_out}); };
+    if (call.source.fails_after != 0us)
+      return world_.after(call.source.fails_after,
+                          [this, number] { admission_.leave(number, {Ending::Kind::failed}); });
     if (call.source.hangs) return world_.after(time_left, time_out);
     stall(work);
     const Duration queue = free_at_ - world_.elapsed();
-    Duration takes = queue + round_trip_;
+    Duration takes = queue + round_trip_ + call.source.detour;
     if (straggling_percent_ > 0 && world_.random().between(1, 100) <= straggling_percent_) {
       takes += straggle_;
       if (takes > time_left) return world_.after(time_left, time_out);
@@ -442,6 +447,34 @@ TEST_P(AdmissionTest, CallsThatHangShutOutNoOtherKind) {
     const Tally others = run_out(capacity_ / 3, 5s);
     EXPECT_EQ(others.on_time, others.offered);
   }
+}
+
+TEST_P(AdmissionTest, NorOneThatIsNotQuick) {
+  const Source slow{.route = 2, .detour = 130ms};
+  for (const PrincipalId principal : {kAnn, PrincipalId(2)}) {
+    for (const Duration fails_after : {0ms, 500ms}) {
+      for (const double rate : {3, 200}) {
+        SCOPED_TRACE(fmt::format("{} a second, beside failures after {} ms", rate, fails_after / 1ms));
+        offer(500, 12s, {.principal = principal, .route = 1, .hangs = true, .fails_after = fails_after});
+        offer(rate, 12s, slow);
+        world_.run_for(3s);
+        tallies_.clear();
+        world_.run_for(12s);
+        EXPECT_EQ(tallies_[slow].refused, 0);
+        EXPECT_LE(tallies_[slow].slowest, kDeadline);
+      }
+    }
+  }
+}
+
+TEST_P(AdmissionTest, AKindThatWasStuckInAnOutageLeavesThoseThatStaySo) {
+  offer(500, 20s, {.route = 1, .hangs = true});
+  straggling_percent_ = 100;
+  straggle_ = 1h;
+  ASSERT_GT(run(capacity_ / 3, 10s).refused, 0);
+  straggling_percent_ = 0;
+  run(capacity_ / 3, 3s);
+  EXPECT_EQ(run_out(capacity_ / 3, 2s).refused, 0);
 }
 
 TEST_P(AdmissionTest, CallsThatWaitForAColdHostDoNotShutOutTheOthers) {

@@ -27,7 +27,10 @@ constexpr std::size_t kSmallBodyBytes = 16_KiB;
 
 Admission::Ending ending_of(const CallOutcome& outcome) {
   using enum Admission::Ending::Kind;
-  if (!outcome.result) return {outcome.result.error().code == Code::deadline ? timed_out : untelling};
+  if (!outcome.result) {
+    const Error& error = outcome.result.error();
+    return {error.code == Code::deadline ? timed_out : error.reason == "overloaded" ? untelling : failed};
+  }
   const CallTiming& timing = outcome.timing;
   // Before level 3 no coordinator tells the CPU, and the work's time stands for it.
   return {outcome.replayed ? untelling : finished, Duration(timing.work_us), timing.asked_all,

@@ -18,6 +18,7 @@ namespace {
 constexpr std::uint32_t kPartitionsAHost = 2;
 constexpr Duration kDeadline = 800ms;
 constexpr Duration kHedgeAfter = 250ms;  // As the benchmark's client, when a node is paused.
+constexpr Duration kStormsHedgeAfter = 400ms;
 constexpr Duration kCalm = 3s;
 constexpr Duration kFaultLasts = 2s;
 constexpr Duration kStallLasts = 1400ms;  // Just short of Limits::peer_silence, which replaces the connection.
@@ -212,8 +213,14 @@ class Trial {
       call->request.headers.emplace_back("authorization", "Bearer " + other_token_);
     }
     attempt(call);
-    if (load_.fault != LoadFault::gateway_paused) return;
-    world_.after(kHedgeAfter, [this, call] {
+    if (load_.fault == LoadFault::gateway_paused) hedge(call, kHedgeAfter);
+    if (!load_.hedges) return;
+    hedge(call, kStormsHedgeAfter);
+    hedge(call, 2 * kStormsHedgeAfter);
+  }
+
+  void hedge(const CallPtr& call, Duration after) {
+    world_.after(after, [this, call] {
       if (!call->ended) attempt(call);
     });
   }
@@ -287,6 +294,8 @@ std::vector<std::pair<std::string, Load>> load_cases(double goodput) {
   for (const double times : {1.5, 3.0, 10.0}) {
     cases.push_back({fmt::format("{}x", times), {peak, {{times * goodput, 10s}}}});
     cases.push_back({fmt::format("{}x-retries", times), {peak, {{times * goodput, 10s}}, /*retries=*/true}});
+    cases.push_back(
+        {fmt::format("{}x-hedges", times), {.calm = peak, .phases = {{times * goodput, 10s}}, .hedges = true}});
   }
   cases.push_back({"3x-erratic", {.calm = peak, .phases = {{3 * goodput, 10s}}, .fault = LoadFault::host_erratic}});
   for (const auto& [name, rate] : {std::pair("spikes", peak), std::pair("high-spikes", high_peak)}) {

@@ -51,6 +51,7 @@ struct Load {
   double calm = 0;
   std::vector<Phase> phases;
   bool retries = false;  // Of every refusal, at once and through another gateway.
+  bool hedges = false;   // A silent call is repeated through another gateway after 400 and 800 ms.
   LoadFault fault = LoadFault::none;
   Neighbour neighbour;
 };
