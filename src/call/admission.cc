@@ -16,6 +16,7 @@ constexpr Duration kShortestHold = 400ms;
 constexpr Duration kLongestPromptDeadline = 2s;
 // A stall builds up a line of at most this many windows, since its calls have no more time.
 constexpr int kWindowsInABacklog = 3;
+constexpr std::uint32_t kLotOfAnOldCall = Admission::kLotOfARepeat - 1;
 // A window and a few filters take half of this.
 constexpr std::size_t kMostShortArgumentBytes = 384;
 
@@ -193,7 +194,7 @@ void Admission::join_line(Call& call, std::uint32_t lot) {
                            lane.line.waiting_cost(call.principal) > kWindowsInABacklog * lane.window.usual_size();
   // A kind that was shed for its guessed cost would never show its true one.
   call.entry = {call.principal, call.number, call.kind.samples == 0 ? kCostOfAnyCall : call.claim.cost,
-                goes_by_lot ? lot : 0};
+                goes_by_lot || lot == kLotOfARepeat ? lot : 0};
   lane.line.add(call.entry);
   call.kind.waiting.insert(call.kind.waiting.end(), call.number);
 }
@@ -208,6 +209,17 @@ void Admission::note_refusal(const Call& call) {
   call.kind.lane->principals_refused_at[call.principal] = call.kind.lane->refused_at = env_.loop.now();
 }
 
+// Its answer would come after half of its time, when many clients repeat a call.
+bool Admission::yield_to_fresh_calls(Call& call) {
+  if (call.entry.lot == 0 || call.entry.lot >= kLotOfAnOldCall) return false;
+  if (env_.loop.now() - call.arrived < call.claim.target / 2) return false;
+  FairLine& line = call.kind.lane->line;
+  line.remove(call.entry);
+  call.entry.lot = kLotOfAnOldCall;
+  line.add(call.entry);
+  return true;
+}
+
 void Admission::admit(Call& call) {
   leave_line(call);
   if (has_time(call)) return start(call);
@@ -217,7 +229,9 @@ void Admission::admit(Call& call) {
 }
 
 void Admission::move_line(Lane& lane) {
-  while (!lane.line.empty() && has_room(lane)) admit(calls_.at(lane.line.next()));
+  while (!lane.line.empty() && has_room(lane)) {
+    if (Call& call = calls_.at(lane.line.next()); !yield_to_fresh_calls(call)) admit(call);
+  }
 }
 
 void Admission::move_past_line(Kind& kind) {

@@ -24,8 +24,8 @@ namespace th {
 // under whatever key, comes no sooner. See docs/overload.md.
 //
 // A spike waits its turn in the order of arrival. In an overload that would start each call with the least time left,
-// so calls then go by lot. A key has the same lot at every door, as a user has in DAGOR. So a call either starts at
-// once, or its repeats lose too, and none takes the hosts' time when its client is about to give up.
+// so calls then go by lot. Those that have waited long come after the fresh ones, and the repeats of waiting calls come
+// last. So a call either starts soon or not at all, and none takes the hosts' time when its client is about to give up.
 //
 // Calls that hang, as in a loop, on a cold host or on a lost partition, use up places and leave none. Three rules keep
 // them from shutting out those that could be served. A kind of call that comes back quickly may run beside a full
@@ -68,7 +68,9 @@ class Admission {
   static Error refusal();
   static prometheus::Counter& refusals(Env& env, const char* cause);
 
-  // `lot` is drawn from the call's idempotency key, if it has one.
+  static constexpr std::uint32_t kLotOfARepeat = UINT32_MAX;
+  // `lot` is drawn from the call's idempotency key, if it has one, as DAGOR does from the user. So most repeats of a
+  // call that has lost lose too, even where they are not known as such.
   void arrive(Key key, Number number, Duration time_left, std::uint32_t lot);
   // For every call, when it has ended. One that has not started counts as refused.
   void leave(Number number, Ending ending);
@@ -133,6 +135,7 @@ class Admission {
   void join_line(Call& call, std::uint32_t lot);
   void leave_line(Call& call);
   void note_refusal(const Call& call);
+  bool yield_to_fresh_calls(Call& call);
   void admit(Call& call);
   void move_line(Lane& lane);
   void move_past_line(Kind& kind);

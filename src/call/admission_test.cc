@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/metrics.h"
+#include "call/repeats.h"
 #include "fake/world.h"
 
 namespace th {
@@ -88,6 +89,7 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   std::uint64_t straggling_percent_ = 0;  // These calls wait for `straggle_` more, outside the queue.
   Duration straggle_{};
   bool repeats_refused_calls_ = false;  // Once, under the same key.
+  bool repeats_are_known_ = true;       // They are not if they come through a door that has not been told.
 
  private:
   using Ending = Admission::Ending;
@@ -116,8 +118,10 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     tally_of(number).offered += call.is_repeat ? 0 : 1;
     const Source& source = call.source;
     admission_.arrive({flow_of(source.principal, "risk", source.route), source.deadline}, number, source.deadline,
-                      call.lot);
-    if (calls_[number].is_waiting) world_.after(source.deadline, [this, number] { follow(number, std::nullopt); });
+                      repeats_.is_repeat(call.lot) ? Admission::kLotOfARepeat : call.lot);
+    if (!calls_[number].is_waiting) return;
+    if (repeats_refused_calls_ && repeats_are_known_) repeats_.note_waiting(call.lot);
+    world_.after(source.deadline, [this, number] { follow(number, std::nullopt); });
   }
 
   void follow(Admission::Number number, std::optional<Priority> priority) {
@@ -159,7 +163,9 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
     });
   }
 
-  Admission admission_{world_.boot(NodeId(1)), std::bind_front(&AdmissionTest::follow, this)};
+  Env& env_ = world_.boot(NodeId(1));
+  Admission admission_{env_, std::bind_front(&AdmissionTest::follow, this)};
+  Repeats repeats_{env_.loop, [](const std::vector<Repeats::Mark>& /*marks*/) {}};
   std::vector<Call> calls_;
   Admission::Number first_counted_ = 0;
   Tally uncounted_;
@@ -338,6 +344,7 @@ TEST_P(AdmissionTest, BatchesAreServedAgainAfterAStorm) {
 }
 
 TEST_P(AdmissionTest, AThinSteadyFlowIsServedAgainAfterAnOutage) {
+  repeats_refused_calls_ = true;
   stall(15s);
   ASSERT_GT(run(60, 16s).refused, 0);
   EXPECT_EQ(run(60, 10s).refused, 0);
@@ -353,8 +360,18 @@ TEST_P(AdmissionTest, AStormInBatchesStartsNoCallTooLate) {
   }
 }
 
-TEST_P(AdmissionTest, TheRepeatsOfARefusedCallTakeLittleOfTheHostsTime) {
+TEST_P(AdmissionTest, AStormOfRetriesLosesItsLineWithinASecond) {
   repeats_refused_calls_ = true;
+  run(capacity_ / 3, 2s);
+  run(3 * capacity_, 1500ms);
+  const Tally storm = run(3 * capacity_, 2s);
+  EXPECT_GT(storm.on_time, 0.97 * 2 * capacity_);
+  EXPECT_LT(storm.slowest / 1ms, 400);
+}
+
+TEST_P(AdmissionTest, RepeatsThatAreNotKnownTakeLittleOfTheHostsTime) {
+  repeats_refused_calls_ = true;
+  repeats_are_known_ = false;
   run(capacity_ / 3, 2s);
   run(3 * capacity_, 4s);
   const Tally storm = run(3 * capacity_, 2s);

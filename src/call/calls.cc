@@ -37,6 +37,10 @@ Admission::Ending ending_of(const CallOutcome& outcome) {
           Duration(*timing.cpu_us != 0 ? *timing.cpu_us : timing.work_us), Duration(*timing.queue_us)};
 }
 
+Repeats::Mark mark_of(const CallRequest& call) {
+  return static_cast<Repeats::Mark>(checksum(*call.idempotency_key, call.principal.value));
+}
+
 // The same at every door, but drawn again each minute, so that no key loses for as long as an overload lasts.
 std::uint32_t lot_of(const CallRequest& call, Loop& loop) {
   const auto minute = static_cast<std::uint64_t>(Duration(loop.wall_us()) / 1min);
@@ -70,8 +74,10 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
       artifacts_(artifacts),
       coordinator_(coordinator),
       admission_(env, std::bind_front(&Calls::on_decision, this)),
+      repeats_(env.loop, [this](std::vector<Repeats::Mark> marks) { tell_coordinators({std::move(marks)}); }),
       bodies_(env.limits.bodies_in_flight_bytes / 2),
       watch_timer_(env.loop) {
+  bus.on<WaitingKeys>([this](NodeId /*from*/, const WaitingKeys& keys) { repeats_.hear(keys.marks); });
   bus.on<Refusing>([](NodeId /*from*/, const Refusing& /*refusing*/) {});
 }
 
@@ -93,7 +99,8 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_
   }
   const Admission::Key key(flow, time_left, request.request.body.size() + request.request.query.size(),
                            request.service == query::kService);
-  const std::uint32_t lot = lot_of(request, env_.loop);
+  const auto mark = request.idempotency_key ? std::optional(mark_of(request)) : std::nullopt;
+  const std::uint32_t lot = mark && repeats_.is_repeat(*mark) ? Admission::kLotOfARepeat : lot_of(request, env_.loop);
   const Number number = ++last_number_;
   if (given_up && !request.idempotency_key && env_.level >= CancelCall::kLevel)
     cancel_once(number, std::move(given_up));
@@ -104,8 +111,19 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_
                  .is_call = true,
                  .route = std::move(route)});
   admission_.arrive(key, number, time_left, lot);
-  if (const auto waiting = pending_.find(number); waiting != pending_.end() && waiting->second.state == State::waiting)
-    give_up_at(number, waiting->second, now + time_left + kKernelTick);
+  const auto waiting = pending_.find(number);
+  if (waiting == pending_.end() || waiting->second.state != State::waiting) return;
+  give_up_at(number, waiting->second, now + time_left + kKernelTick);
+  if (mark) repeats_.note_waiting(*mark);
+}
+
+void Calls::tell_coordinators(const WaitingKeys& keys) {
+  if (env_.level < WaitingKeys::kLevel) return;
+  std::set<NodeId> told{env_.self, NodeId()};
+  for (std::uint32_t i = 0; i < kResultGroups; ++i) {
+    if (const NodeId coordinator = router_.leader(result_group(i)); told.insert(coordinator).second)
+      bus_.send(coordinator, keys);
+  }
 }
 
 void Calls::read(PrincipalId reader, const CallId& id, Done<StoredResult> done, std::optional<Duration> timeout) {

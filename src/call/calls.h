@@ -8,6 +8,7 @@
 #include "call/admission.h"
 #include "call/body_room.h"
 #include "call/protocol.h"
+#include "call/repeats.h"
 #include "cluster/cluster.h"
 #include "deploy/artifacts.h"
 
@@ -76,6 +77,7 @@ class Calls {
 
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
   GroupId group_for(const StartCall& call);
+  void tell_coordinators(const WaitingKeys& keys);
   void move_reads(GroupId group);
   void watch_soon();
   Pending& enter(Number number, Pending&& pending);
@@ -104,6 +106,7 @@ class Calls {
   Coordinator& coordinator_;
   std::uint64_t own_asks_ = 0;
   Admission admission_;
+  Repeats repeats_;
   BodyRoom bodies_;
   Number last_number_ = 0;
   std::map<Number, Pending> pending_;  // Ordered, since callers see in which order a stopping node drops them.

@@ -44,6 +44,13 @@ struct CancelCall {
 
 inline Error cancelled_call() { return {Code::bad_request, "cancelled", "the caller has stopped waiting"}; }
 
+// From a door to the coordinators, which are the likeliest other doors: the marks of Repeats.
+struct WaitingKeys {
+  static constexpr MessageKind kKind{402, Lane::calls};
+  static constexpr Level kLevel = 3;
+  std::vector<std::uint32_t> marks;
+};
+
 // Nodes of 0.8.0 tell each other which calls they refuse. It is passed over.
 struct Refusing {
   static constexpr MessageKind kKind{401, Lane::calls};

@@ -7,7 +7,7 @@
 namespace th::sim {
 namespace {
 
-// What `tallysim --overload 12` finds for each bottleneck, as it did for the controller before this one.
+// Rates that each bottleneck holds with some room. `tallysim --overload 12` finds 2,170, 700 and 570.
 const std::map<Bottleneck, double> kGoodputs{
     {Bottleneck::scans, 1150}, {Bottleneck::relays, 420}, {Bottleneck::gateways, 475}};
 
@@ -32,8 +32,9 @@ TEST_P(Overload, TenTimesTheGoodputWithRetriesKeepsIt) {
   SCOPED_TRACE(describe(outcome, goodput));
   EXPECT_GE(outcome.mean_on_time(), 0.9 * goodput);
   EXPECT_GE(std::ranges::min(outcome.on_time), 0.7 * goodput);
-  EXPECT_LE(outcome.refusal_p99, 800ms + 100ms) << "a refusal is held until the deadline";
+  EXPECT_LE(outcome.refusal_p99, 800ms + 50ms) << "a refusal is held until the deadline";
   EXPECT_LE(outcome.attempts, 1.01 * outcome.offered);
+  EXPECT_FALSE(outcome.misses.contains("late"));
   EXPECT_LE(outcome.write_p99, 200ms);
   EXPECT_LE(outcome.recovery, 2s);
   EXPECT_EQ(outcome.elections, 0U);
@@ -61,6 +62,14 @@ TEST_F(ManyDoors, DoNotMultiplyTheRetriesOfAStorm) {
   SCOPED_TRACE(describe(outcome, goodput));
   EXPECT_LE(outcome.attempts, 2 * outcome.offered);
   EXPECT_GE(outcome.mean_on_time(), 0.8 * goodput);
+}
+
+TEST_F(ManyDoors, GiveTheHostsNoRepeatsOfCallsThatWaitAtAnother) {
+  constexpr double kCapacity = 2000;
+  const LoadOutcome outcome =
+      offer({}, {.calm = kCapacity / 3, .phases = {{3 * kCapacity, 4s}}, .hedges = true}).value();
+  SCOPED_TRACE(describe(outcome, kCapacity));
+  EXPECT_GE(std::ranges::min(outcome.on_time), 0.9 * kCapacity);
 }
 
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, Overload,
