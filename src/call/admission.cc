@@ -24,7 +24,9 @@ constexpr Duration kCostOfAnyCall = 100us;  // Its messages and its publication.
 // Until one of the kind has finished. A query may well scan, so hosts take it for long work.
 constexpr Duration kGuessedCost = 1ms;
 constexpr Duration kGuessedQueryCost = 25ms;
-constexpr int kSamplesInACost = 32;
+// A cost is the mean of so many calls, or of those of this time if they are more. The calls of one wave share their luck.
+constexpr double kSamplesInACost = 32;
+constexpr Duration kTimeInACost = 1s;
 // A call is due later by this many times its cost, so that cheap calls pass expensive ones on the hosts too.
 constexpr int kDelayForCost = 4;
 
@@ -347,8 +349,9 @@ void Admission::end(Call& call, const Ending& ending) {
 }
 
 // The geometric mean, since one call on cold hosts can take a thousand times as long as the next.
-void Admission::learn(Kind& kind, const Ending& ending) {
-  kind.samples = std::min(kind.samples + 1, kSamplesInACost);
+void Admission::learn(Kind& kind, const Ending& ending) const {
+  const double kept = kind.samples == 0 ? 0 : std::exp((kind.finished_at - env_.loop.now()) * 1.0 / kTimeInACost);
+  kind.samples = std::max(std::min(kind.samples + 1, kSamplesInACost), kept * kind.samples + 1);
   const auto move_towards = [share = 1.0 / kind.samples](Duration& typical, Duration sample) {
     const auto typical_us = static_cast<double>(std::max<Duration>(typical, 1us).count());
     typical = Duration(std::llround(typical_us * std::pow(static_cast<double>(sample.count()) / typical_us, share)));

@@ -98,7 +98,7 @@ class Admission {
     Lane* lane;     // Of all its calls.
     Duration cost;  // These two are typical values.
     Duration work{};
-    int samples = 0;
+    double samples = 0;
     bool is_quick = true;
     Instant finished_at = Instant::min();
     Window::Load load;
@@ -145,7 +145,7 @@ class Admission {
   void change_lane(Kind& kind, Lane& from, Lane& to);
   Duration aim_of(const Call& call) const;
   void end(Call& call, const Ending& ending);
-  static void learn(Kind& kind, const Ending& ending);
+  void learn(Kind& kind, const Ending& ending) const;
   static void set_quick(Kind& kind, bool is_quick);
   void review_running(Kind& kind);
 

@@ -8,7 +8,8 @@
 namespace th {
 namespace {
 
-constexpr Duration kUsualCost = 1ms;
+constexpr Duration kLeastStep = 1ms;
+constexpr Duration kMostStep = 5ms;
 
 }  // namespace
 
@@ -22,10 +23,12 @@ void Window::advance(Instant now) {
   }
 }
 
-// The root is the places' own random spread. That of expensive calls is larger, but would be more than they can wait.
+// The root is the places' own random spread. It is a larger part of a small window, and so keeps the shares of several
+// doors from drifting apart. That of expensive calls would be more than they can wait.
 // The last microsecond lets one call into an empty window.
-Duration Window::size_for(Duration places) {
-  return places + scaled(kUsualCost, std::sqrt(places * 1.0 / kUsualCost)) + 1us;
+Duration Window::size_for(Duration places) const {
+  const Duration each = std::clamp(running_.cost / std::max<std::int64_t>(running_.calls, 1), kLeastStep, kMostStep);
+  return places + scaled(each, std::sqrt(places * 1.0 / each)) + 1us;
 }
 
 bool Window::fits_burst(const Load& load, double part) const {

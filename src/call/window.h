@@ -77,7 +77,7 @@ class Window {
   static constexpr double kBurstBeside = 1.0 / 8;
 
   static Duration scaled(Duration time, double factor) { return std::chrono::duration_cast<Duration>(factor * time); }
-  static Duration size_for(Duration places);
+  Duration size_for(Duration places) const;
   bool fits_burst(const Load& load, double part) const;
   void note_wait(const Claim& claim, Duration wait);
   void end(const Claim& claim, Duration place, Duration lasts);
