@@ -24,7 +24,7 @@ constexpr Duration kCostOfAnyCall = 100us;  // Its messages and its publication.
 // Until one of the kind has finished. A query may well scan, so hosts take it for long work.
 constexpr Duration kGuessedCost = 1ms;
 constexpr Duration kGuessedQueryCost = 25ms;
-// A cost is the mean of so many calls, or of those of this time if they are more. The calls of one wave share their luck.
+// A cost is the mean of so many calls, or of all in this time if they are more. The calls of a wave share their luck.
 constexpr double kSamplesInACost = 32;
 constexpr Duration kTimeInACost = 1s;
 // A call is due later by this many times its cost, so that cheap calls pass expensive ones on the hosts too.

@@ -22,7 +22,7 @@ void FairLine::add(const Entry& entry) {
   Calls& calls = waiting_[entry.principal];
   if (calls.served == nullptr) {
     Duration& served = served_[entry.principal];
-    served = std::clamp(served, served_floor_, served_floor_ + most_debt_);
+    served = std::clamp(served, served_floor_ - most_lead_, served_floor_ + most_lead_);
     calls.served = &served;
   }
   calls.costs.emplace(place_of(entry), entry.cost);

@@ -26,8 +26,9 @@ class FairLine {
     std::uint32_t lot = 0;
   };
 
-  // A principal who joins the line is behind the others by at most `most_debt`, whatever it has used before.
-  explicit FairLine(Duration most_debt) : most_debt_(most_debt) {}
+  // A principal who joins the line is behind or ahead of the others by at most `most_lead`, whatever it has used
+  // before. So one who is mostly within its share gets through its own bursts, and through a moment of little room.
+  explicit FairLine(Duration most_lead) : most_lead_(most_lead) {}
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -54,10 +55,10 @@ class FairLine {
 
   static Place place_of(const Entry& entry);
 
-  const Duration most_debt_;
+  const Duration most_lead_;
   std::map<PrincipalId, Duration> served_;
   std::map<PrincipalId, Calls> waiting_;
-  Duration served_floor_{};  // Where a principal joins, so that it cannot save up CPU.
+  Duration served_floor_{};  // What those who keep waiting have had.
   std::size_t size_ = 0;
 };
 

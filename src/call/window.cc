@@ -8,8 +8,8 @@
 namespace th {
 namespace {
 
-constexpr Duration kLeastStep = 1ms;
-constexpr Duration kMostStep = 5ms;
+constexpr Duration kUsualCost = 1ms;
+constexpr int kCallsInASmallWindow = 20;
 
 }  // namespace
 
@@ -27,8 +27,9 @@ void Window::advance(Instant now) {
 // doors from drifting apart. That of expensive calls would be more than they can wait.
 // The last microsecond lets one call into an empty window.
 Duration Window::size_for(Duration places) const {
-  const Duration each = std::clamp(running_.cost / std::max<std::int64_t>(running_.calls, 1), kLeastStep, kMostStep);
-  return places + scaled(each, std::sqrt(places * 1.0 / each)) + 1us;
+  const auto spread = [places](Duration cost) { return scaled(cost, std::sqrt(places * 1.0 / cost)); };
+  const Duration each = std::max(running_.cost / std::max<std::int64_t>(running_.calls, 1), kUsualCost);
+  return places + spread(each < target_ / kCallsInASmallWindow ? each : kUsualCost) + 1us;
 }
 
 bool Window::fits_burst(const Load& load, double part) const {
