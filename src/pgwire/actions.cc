@@ -173,9 +173,7 @@ Result<> Executor::act(const command::Declare& declare, const PortalPtr& portal,
              .life = declare.outlives_transaction ? Portal::Life::past_a_commit : Portal::Life::transaction,
              .is_cursor = true,
              .memory = std::move(portal->memory)});
-  // With the values, so that the types are those that its rows will have.
   Inquiry inquiry = inquiry_of(*cursor->statement);
-  inquiry.parameters = cursor->parameters;
   inquiry.only_describes = true;
   return ask(std::move(inquiry), [this, cursor, name = declare.name](Reply reply) {
     cursor->statement->fields = std::move(reply.description.fields);

@@ -134,7 +134,7 @@ SCRIPTS = {
         parse(sql) + describe("S") + SYNC
         for sql in (
             "select * from payments where id = $1 and ts < $2 and merchant = $3 and amount > $4",
-            "select merchant from payments where score < $1 and ok = $2 limit $3",
+            "select merchant from payments where score < $1 and ok = $2 and id = any($3) limit $4",
             "show timezone",
             "begin",
             "",
@@ -157,6 +157,8 @@ SCRIPTS = {
     + where("amount = $1", "-7.050")
     + where("ok = $1", "f")
     + where("merchant = $1", None)
+    + where("id = any($1)", "{1,3}")
+    + where("merchant = any($1)", '{kiosk,""}')
     + where("id = $1", struct.pack("!q", 2))
     + extended(f"{IDS} limit $1", "2"),
     "typed parameters as text": where("id = $1", " +3", INT4)

@@ -1,0 +1,45 @@
+"""What Grafana and Metabase send must give PostgreSQL's rows, in UTC and in another zone."""
+
+import contextlib
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import psycopg
+from harness import Cluster
+from pg_shop import create_payments, payments_as_sql
+from servers import Postgres
+
+PATH = "string_to_array(current_setting('search_path'), ',')"
+ON_PATH = f"""quote_ident(table_schema) IN (
+    SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+    FROM generate_series(array_lower({PATH}, 1), array_upper({PATH}, 1)) as i, {PATH} s)"""
+STATEMENTS = Path(__file__).with_name("tool_statements.sql").read_text().replace("ON_PATH", ON_PATH).split("\n\n")
+
+
+def outcome(connection: psycopg.Connection, sql: str) -> Any:
+    """Numbers are compared by their values, since a quotient is a float here."""
+    try:
+        cursor = connection.execute(sql)
+    except psycopg.Error as refusal:
+        return str(refusal)
+    rows = [[float(cell) if type(cell) in (int, Decimal) else cell for cell in row] for row in cursor]
+    return [column.name for column in cursor.description or []], sorted(rows, key=str)
+
+
+def test_statements_of_tools_give_the_rows_that_postgres_gives(cluster: Cluster) -> None:
+    create_payments(cluster)
+    wrong = []
+    with contextlib.closing(Postgres()) as server:
+        server.run(payments_as_sql())
+        for zone in ("UTC", "America/Los_Angeles"):
+            options = {"autocommit": True, "options": f"-c timezone={zone} -c datestyle=ISO -c extra_float_digits=1"}
+            with (
+                psycopg.connect(server.url, **options) as theirs,
+                psycopg.connect(cluster.pg_url(), user="admin", password=cluster.token, **options) as ours,
+            ):
+                for sql in STATEMENTS:
+                    expected, answer = outcome(theirs, sql), outcome(ours, sql)
+                    if answer != expected or isinstance(expected, str):
+                        wrong.append(f"{sql}\n-- in {zone} gives {answer}\n-- and not {expected}")
+    assert not wrong, "\n\n".join(wrong)
