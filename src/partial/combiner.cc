@@ -8,6 +8,7 @@
 #include "partial/contest.h"
 #include "partial/forecast.h"
 #include "partial/intake.h"
+#include "partial/ordering.h"
 #include "partial/partial.h"
 #include "partial/relabelling.h"
 #include "partial/roll_call.h"
@@ -133,6 +134,7 @@ Result<> Combiner::State::take_slice(std::string_view bytes) {
     MergedTally& winners = intake.merged().tallies()[held.tally];
     const std::size_t keys = winners.keys().size() + tallies[i].size();
     TH_TRY(winners.add(tallies[i]));
+    if (held.ordering && is_census(*held.ordering)) continue;
     TH_ENSURE(adds_to_told || winners.keys().size() == keys, "no key is in two slices of a shuffle");
     if (held.ordering) TH_TRY(winners.keep_winners(*held.ordering));
     winners.keep_leaders();

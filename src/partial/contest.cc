@@ -25,7 +25,8 @@ Result<Contest::Next> Contest::plan(std::uint64_t allowance_bytes) {
   const std::uint64_t worthwhile_bytes =
       std::max(withheld_.keys * withheld_.bytes_per_key / kShuffleDivisor, kCheapBytes);
   most_bytes_ = std::min(allowance_bytes, worthwhile_bytes) / sources_;
-  if (phase_ == Phase::start) return withheld_.suffices ? Next::proved : look_up_nominees();
+  if (phase_ == Phase::start)
+    return withheld_.suffices ? Next::proved : is_census(ordering()) ? Next::shuffle : look_up_nominees();
   if (declined_) {
     TH_PROBE("contest.declined");
     return phase_ == Phase::sifting_by_score ? sift_by_conditions() : Next::shuffle;

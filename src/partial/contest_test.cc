@@ -275,6 +275,34 @@ TEST(Withholding, ASliceThatLacksAHostOrHasOneTwiceIsRefused) {
   }
 }
 
+TEST(Ordering, ACensusCountsEachKeyOnceHoweverManyHostsHaveIt) {
+  for (const std::int64_t keys : {5, 200'000}) {
+    Tree tree(Limits{}.default_budget, 3);
+    tree.orderings = {{.keep = 0, .group = {abi::KeyPart::text}}};
+    std::vector<std::size_t> hosts;
+    // Host n has the first n fifths of the keys, and each of them n times. A key's value is its number.
+    for (const std::int64_t host : {1, 3, 5}) {
+      const auto rows = static_cast<std::size_t>(keys / 5 * host);
+      Bytes bytes;
+      TallyWriter out(1, {&bytes});
+      std::vector<std::string> names;
+      for (std::size_t row = 0; row < rows; ++row) names.push_back(key_of(row % 5 == 0 ? 0 : 1, std::ssize(names)));
+      write_byte_keys(out, {"t", abi::KeyKind::bytes}, 2, rows, [&](auto row) { return names[row]; });
+      out.column(Merge::sum, rows, [&](auto /*row*/) { return abi::Wide::of(host); });
+      out.column(Merge::sum, rows, [&](auto row) { return abi::Wide::of(Int128{host} * row); });
+      hosts.push_back(tree.add_host(std::move(bytes)).value());
+    }
+    const Bytes partial =
+        tree.settle(std::array{tree.add_relay({hosts[0], hosts[1]}).value(), hosts[2]}).value().partial;
+    const abi::TallyView census = read_tallies(partial).value().at(0);
+    ASSERT_EQ(census.size(), 2);
+    EXPECT_EQ(census.columns[0].values.narrow(0), keys / 5);
+    EXPECT_EQ(census.columns[0].values.narrow(1), keys - keys / 5);
+    EXPECT_EQ(census.columns[1].values.narrow(0) + census.columns[1].values.narrow(1), keys * (keys - 1) / 2);
+    EXPECT_EQ(tree.costs.shuffled, keys > 5);
+  }
+}
+
 TEST(Ordering, OneThatDoesNotFitItsTallyFailsTheCall) {
   const std::vector<Totals> hosts{{{key_of(0, 0), {1, 1}}}};
   for (const abi::Ordering& ordering : std::initializer_list<abi::Ordering>{{.keep = 0},

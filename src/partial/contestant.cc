@@ -64,8 +64,8 @@ struct Contestant::Shortlist {
 Contestant::Contestant(RunningTally tally, const abi::Ordering& ordering)
     : tally_(std::move(tally)), groups_{tally_.groups(kBase, ordering.group), tally_.groups(kPatch, ordering.group)} {
   const std::uint64_t listed = kListedForAWinner * std::bit_ceil(std::uint64_t{ordering.keep});
-  if (ordering.formula == abi::Formula::ratio || !ordering.conditions.empty() || ordering.local ||
-      !ordering.cell_column.empty() ||
+  if (is_census(ordering) || ordering.formula == abi::Formula::ratio || !ordering.conditions.empty() ||
+      ordering.local || !ordering.cell_column.empty() ||
       tally_[kBase].size() / kUnlistedForAListed / listed < std::max(groups(kBase).size(), 1U)) {
     return;
   }

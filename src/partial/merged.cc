@@ -149,8 +149,10 @@ void MergedTally::keep_leaders() {
 Result<> MergedTally::keep_winners(const abi::Ordering& ordering) {
   const auto frozen = TH_TRY(freeze());
   TH_TRY(check_ordering(ordering, frozen->views()[0]));
-  retain(winners_of(frozen->views()[0], ordering));
-  return {};
+  retain(is_census(ordering) ? TallyRows() : winners_of(frozen->views()[0], ordering));
+  if (!is_census(ordering)) return {};
+  const Bytes census = census_of(frozen->views()[0], ordering);
+  return add(TH_TRY(read_tallies(census))[0]);
 }
 
 Result<std::shared_ptr<const Tallies>> MergedTally::freeze() const {

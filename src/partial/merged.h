@@ -46,7 +46,7 @@ class MergedTally {
   // Forgets all other keys, and numbers these anew.
   void retain(std::span<const std::uint32_t> rows);
   void keep_leaders();
-  // Retains the keys that an ordering keeps. It is untrusted.
+  // Retains the keys that an ordering keeps, or becomes its census. It is untrusted.
   Result<> keep_winners(const abi::Ordering& ordering);
   // A partial of this tally alone, whose rows are its numbers.
   Result<std::shared_ptr<const Tallies>> freeze() const;

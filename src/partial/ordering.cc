@@ -24,8 +24,10 @@ Result<> check_ordering(const abi::Ordering& ordering, const abi::TallyView& tal
   const auto fits = [&](const abi::Condition& each) {
     return is_dense(each.column) && each.compare <= abi::Compare::ge;
   };
-  if (ordering.keep == 0 || ordering.formula > abi::Formula::ratio || !is_dense(ordering.first) ||
-      !is_dense(ordering.second) || !std::ranges::all_of(ordering.conditions, fits) ||
+  const auto adds_up = [&](std::uint32_t at) { return is_dense(at) && is_sum(at); };
+  if ((is_census(ordering) && !std::ranges::all_of(first_rows(tally.columns.size()), adds_up)) ||
+      ordering.formula > abi::Formula::ratio || !is_dense(ordering.first) || !is_dense(ordering.second) ||
+      !std::ranges::all_of(ordering.conditions, fits) ||
       (ordering.formula != abi::Formula::first && !(is_sum(ordering.first) && is_sum(ordering.second))) ||
       (!ordering.group.empty() && tally.header.key_kind != abi::KeyKind::bytes)) {
     return fail(Code::failed, "bad_plan", "a plan's ordering does not fit its tally");
@@ -111,6 +113,28 @@ TallyRows rows_of(std::span<const std::vector<Contender>> groups) {
 
 TallyRows winners_of(const abi::TallyView& tally, const abi::Ordering& ordering) {
   return rows_of(best_of_groups(tally, ordering, Groups(ordering.group, tally), ordering.keep));
+}
+
+Bytes census_of(const abi::TallyView& tally, const abi::Ordering& ordering) {
+  const Groups groups(ordering.group, tally);
+  const std::size_t count = tally.size() == 0 ? 0 : groups.size();
+  Bytes bytes;
+  TallyWriter out(1, {&bytes});
+  if (tally.header.key_kind == abi::KeyKind::bytes) {
+    write_byte_keys(out, tally.header, tally.columns.size(), count, [&](auto group) { return groups.name(group); });
+  } else {
+    out.tally(tally.header, tally.columns.size(), count, [](auto /*group*/) { return std::int64_t{0}; }, {});
+  }
+  for (const abi::ColumnView& column : tally.columns) {
+    std::vector<Int128> totals(count);
+    for (std::size_t row = 0; row < tally.size(); ++row) {
+      totals[groups.of(row)] += &column == tally.columns.data()
+                                    ? 1
+                                    : value_at(column, row) / std::max<Int128>(value_at(tally.columns[0], row), 1);
+    }
+    out.column(abi::Merge::sum, count, [&](std::size_t group) { return abi::Wide::of(totals[group]); });
+  }
+  return bytes;
 }
 
 }  // namespace th

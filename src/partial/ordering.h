@@ -6,6 +6,11 @@
 // Ranks the keys of one encoded tally by an abi::Ordering.
 namespace th {
 
+// An ordering that keeps no key asks for a census: one row for each group, whose key is the group's name. Its first
+// column counts the group's keys. Each further one adds up their means, which are that column divided by the first.
+// Only queries ask for one, from level 3 on, for their distinct values.
+inline bool is_census(const abi::Ordering& ordering) { return ordering.keep == 0; }
+
 // Whether an ordering, which is untrusted, can rank this tally. The rest of this file relies on it.
 Result<> check_ordering(const abi::Ordering& ordering, const abi::TallyView& tally);
 
@@ -39,5 +44,7 @@ TallyRows rows_of(std::span<const std::vector<Contender>> groups);
 
 // The rows that the ordering keeps, in no order.
 TallyRows winners_of(const abi::TallyView& tally, const abi::Ordering& ordering);
+// A partial with one tally, which is laid out like this one.
+Bytes census_of(const abi::TallyView& tally, const abi::Ordering& ordering);
 
 }  // namespace th

@@ -1,6 +1,7 @@
 #include "partial/withholding.h"
 
 #include "base/check.h"
+#include "partial/ordering.h"
 
 namespace th {
 namespace {
@@ -108,6 +109,8 @@ Result<> Withholding::nominate(const abi::Ordering& ordering, TallyWriter& out, 
   if (keys <= std::min(affordable, kCheapKeys / sources_) && !ordering.local) {
     contestant.tally().write(out);
     withheld.suffices = true;
+  } else if (is_census(ordering)) {
+    contestant.tally().write(out, {});
   } else {
     // A host's own winners suffice if a key's score is the same wherever it occurs.
     const bool decides = ordering.local || !ordering.cell_column.empty();

@@ -99,10 +99,6 @@ bool is_too_much(const Error& error) {
          contains(std::array<std::string_view, 3>{"keys", "partial_bytes", "memory"}, error.reason);
 }
 
-// With the attempts before them, the passes stay within the plans that a query may run.
-constexpr std::uint32_t kFewPasses = 5;
-constexpr std::uint32_t kMostPasses = 24;
-
 // The next that could mend what the stage has met.
 std::optional<Remedies> with_remedy(Remedies tried, const StagePlan& stage, const Error& error) {
   if (stage.is_looked_up && is_too_much(error) && !std::exchange(tried.narrows_lookups, true)) return tried;
@@ -110,10 +106,8 @@ std::optional<Remedies> with_remedy(Remedies tried, const StagePlan& stage, cons
   if (error.reason == "overflow") return std::exchange(tried.splits, true) ? std::nullopt : std::optional(tried);
   if (!is_too_much(error)) return std::nullopt;
   if (stage.may_prune && !std::exchange(tried.prunes, true)) return tried;
-  const auto counts_values = [](const StagePlan::Aggregate& each) { return each.tally != 0 && each.fold <= Fold::sum; };
-  if (tried.passes == kMostPasses || std::ranges::none_of(stage.aggregates, counts_values)) return std::nullopt;
-  tried.passes = tried.passes == 1 ? kFewPasses : kMostPasses;
-  return tried;
+  if (stage.may_be_windowed && !std::exchange(tried.windows_groups, true)) return tried;
+  return std::nullopt;
 }
 
 // About what a pass over a long statement takes. So the cap on CPU also bounds their number.

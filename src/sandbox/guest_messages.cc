@@ -198,6 +198,8 @@ Result<> check(const abi::Plan& plan, const abi::Manifest& manifest) {
   if (std::ranges::any_of(plan.orderings, is_long)) {
     return bad_decision(fmt::format("a ranking with more than {} conditions or parts of a group", kMaxFilters));
   }
+  if (std::ranges::count(plan.orderings, 0U, &abi::Ordering::keep) != 0)
+    return bad_decision("a ranking that keeps no key");
   if (std::ranges::adjacent_find(plan.orderings, std::greater_equal(), &abi::Ordering::tally) != plan.orderings.end()) {
     return bad_decision("a plan whose orderings are not in the order of their tallies");
   }

@@ -159,8 +159,22 @@ class Extras(Relations):
             self.select(["tid", "tid & 6", "tid >> 1", "(bonus::real)::float8"], tags),
         )
 
+    def functions(self) -> str:
+        pair = ", ".join(self.pick_some(["ratio", "score", "price", "amount"], 2, 2))
+        age = (
+            f"age({', '.join(self.pick_some(['ts', 'ts::date + 45', repr('2025-01-31 12:00') + '::timestamp'], 2, 2))})"
+        )
+        key = self.pick(
+            "left(md5(note), 1)", "translate(note, 'aé☃n', '☃b')", f"extract({self.pick('month', 'year')} from {age})"
+        )
+        measure = f"{self.pick('corr', 'covar_pop', 'covar_samp', 'regr_slope', 'regr_intercept')}({pair})"
+        return self.pick(
+            self.select([key, "count(*)"], f"{self.table}{self.where()} group by 1"),
+            f"select kind, {measure} from {self.table}{self.where()} group by 1 order by 1",
+        )
+
     def query(self) -> str:
         return self.pick(
             *(self.outer_join, self.join_using, self.set_operation, self.first_rows, self.first_rows, self.lists),
-            *(self.quantified, self.grouping_sets, self.dependent, self.dependent, self.series),
+            *(self.quantified, self.grouping_sets, self.dependent, self.dependent, self.series, self.functions),
         )

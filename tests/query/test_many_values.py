@@ -9,6 +9,7 @@ from conftest import StartCluster
 from harness import Cluster
 from small_tables import create_with
 from sql_questions import Twins, ask
+from sql_relations import add_accounts
 
 CAPS = {"default_budget.call_bytes": "128KiB"}
 
@@ -55,8 +56,27 @@ def test_they_are_exact_though_their_values_cannot_all_travel(start_cluster: Sta
     ):
         assert twins.compare(f"select {items} from {twins.table}") == "rows"
         assert twins.compare(f"select shop, {items} from {twins.table} group by 1 order by 1") == "rows"
+    by_id = f"select session, count(distinct id % 9000) from {twins.table} where id < 900 group by 1 order by 2, 1"
+    assert twins.compare(by_id) == "rows"
     for rest in ("desc, id limit 5", ", id limit 5 offset 2"):
         assert twins.compare(f"select id, sum(cents) from {twins.table} group by 1 order by 2 {rest}") == "rows"
+
+
+def test_groups_and_first_rows_of_many_keys_stay_on_their_hosts(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(partitions=3, limits=CAPS)
+    twins = Twins(cluster, "t", 1, rows=20_000)
+    add_accounts(twins, 1)
+    assert ask(cluster, "select account, id, sum(amount) from t group by 1, 2").json()["code"] == "budget"
+    groups = "select account, id - id % 2 as pair, count(*) as n, sum(price) as s, max(note) as m, avg(ratio) as a"
+    for sql in (
+        f"select n, count(s), sum(s), min(m), max(a) from ({groups} from t group by 1, 2) v group by 1 order by 1",
+        f"select count(*) from ({groups} from t where flag or id > 9 group by 1, 2 having min(score) > 5) v",
+        "select distinct on (kind, flag) id, note from t order by kind, flag, price desc, id",
+        "select id from (select id, rank() over (partition by kind order by ts) as r from t) v where r < 4 order by 1",
+        "select sid, (select id from t where account = sid order by ts, id limit 1) from t_accounts where sid < 9 order by 1",
+        "select id, (select sum(amount) from t where id = o.id + 1) from t o where id < 5 order by 1",
+    ):
+        assert twins.compare(sql) == "rows"
 
 
 def test_aggregates_of_several_rounds_are_of_one_snapshot_under_writes(start_cluster: StartCluster) -> None:
@@ -80,8 +100,9 @@ def test_aggregates_of_several_rounds_are_of_one_snapshot_under_writes(start_clu
                 count, median = ask(cluster, f"select count(*), median(v) from {table}").ok()["rows"][0].values()
                 assert median == 500 * (count - 1)
                 counts.add(count)
-                body = ask(cluster, f"select count(*), count(distinct v) from {table}").json()
-                assert len(set(body["rows"][0].values())) == 1 if "rows" in body else "have changed" in body["detail"]
+                row = ask(cluster, f"select count(*) as n, count(distinct v) as d, sum(distinct v) as s from {table}")
+                count, distinct, total = row.ok()["rows"][0].values()
+                assert (distinct, total) == (count, 500 * count * (count - 1))
         finally:
             done.set()
         writing.result()

@@ -101,7 +101,7 @@ REFUSALS = {
     + ", ".join(f"a{n + 1} as (select 1 from a{n} x, a{n} y)" for n in range(40))
     + " select * from a40": "too long",
     "explain analyze select 1": "EXPLAIN with options",
-    "select corr(amount, id) from ledger": "the function corr",
+    "select skewness(amount) from ledger": "the function skewness",
     "select count(*) from ledger where note similar to 'a'": "SIMILAR TO",
     "select count(*) from ledger where note = U&'a\\0062'": "a string with U&",
     "select count(*) from ledger where id = $1": "has no value",

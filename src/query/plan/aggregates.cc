@@ -4,6 +4,7 @@
 #include "query/plan/array_terms.h"
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
+#include "query/run/folds.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -16,6 +17,7 @@ constexpr std::array<std::string_view, 9> kPlain{"count",    "sum",   "avg",    
                                                  "bool_and", "every", "bool_or", "any_value"};
 constexpr std::array<std::string_view, 6> kSpreads{"variance", "var_samp",    "var_pop",
                                                    "stddev",   "stddev_samp", "stddev_pop"};
+constexpr std::array<std::string_view, 5> kOfPairs{"corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept"};
 constexpr std::array<std::string_view, 5> kPercentiles{"median", "percentile_cont", "quantile_cont", "percentile_disc",
                                                        "quantile_disc"};
 
@@ -29,6 +31,9 @@ class AggregateBinder {
     if (call_.filtered) filter_ = args.back();
     args = args.first(args.size() - (call_.filtered ? 1 : 0));
     if (is_list_aggregate(call_.name)) return list(args, sorts);
+    if (contains(kOfPairs, call_.name))
+      return args.size() == 2 && !call_.distinct ? of_pairs(args)
+                                                 : bad_sql("{} takes two values, and no DISTINCT", call_.name);
     const std::size_t wanted = contains(kPercentiles, call_.name) && call_.name != "median" ? 2 : 1;
     if (args.size() != wanted && (!args.empty() || call_.name != "count"))
       return bad_sql("{} takes {}", call_.name, wanted == 1 ? "one argument" : "a value and a fraction");
@@ -142,11 +147,45 @@ class AggregateBinder {
 
   Result<TermId> float_variance(int lost) {
     const TermId term = TH_TRY(filtered(TH_TRY(terms_.only_float(value_))));
+    return covariance(term, term, lost);
+  }
+
+  // Of floats that are null in the same rows.
+  Result<TermId> covariance(TermId x, TermId y, int lost) {
     const auto sum = [this](TermId id) { return aggregate({Fold::unrounded_sum, id}); };
-    const TermId rounded = TH_TRY(sum(TH_TRY(terms_.arithmetic('*', term, term))));
-    const TermId rests = TH_TRY(sum(TH_TRY(terms_.call(Function::square_rest, {term}, call_.name))));
-    const TermId squares = TH_TRY(terms_.call(Function::concat, {rounded, rests}, call_.name));
-    return terms_.call(Function::variance, {TH_TRY(sum(term)), squares, TH_TRY(count())}, call_.name, {.high = {lost}});
+    const std::array products{TH_TRY(sum(TH_TRY(terms_.arithmetic('*', x, y)))),
+                              TH_TRY(sum(TH_TRY(terms_.call(Function::product_rest, {x, y}, call_.name))))};
+    const std::array sums{TH_TRY(sum(x)), TH_TRY(text_constant(terms_, std::string(kBetweenSums))), TH_TRY(sum(y))};
+    return terms_.call(Function::covariance,
+                       {TH_TRY(concatenated(terms_, sums)), TH_TRY(concatenated(terms_, products)), TH_TRY(count())},
+                       call_.name, {.high = {lost}});
+  }
+
+  // Of the rows that have both values, as floats.
+  Result<TermId> of_pairs(Args args) {
+    TH_TRY(terms_.needs_upgrade(call_.name));
+    for (const TermId arg : args) {
+      const TermId is_there = TH_TRY(terms_.negate(TH_TRY(terms_.is_null(arg))));
+      filter_ = filter_ ? TH_TRY(terms_.join(Op::all, *filter_, is_there)) : is_there;
+    }
+    value_ = TH_TRY(terms_.integer(1));
+    const TermId y = TH_TRY(filtered(TH_TRY(terms_.only_float(TH_TRY(terms_.number(args[0], call_.name))))));
+    const TermId x = TH_TRY(filtered(TH_TRY(terms_.only_float(TH_TRY(terms_.number(args[1], call_.name))))));
+    const int lost = is({"covar_samp"}) ? 1 : 0;
+    TermId result = TH_TRY(covariance(x, y, lost));
+    if (call_.name.starts_with("covar")) return if_counted(1 + lost, result);
+    TermId divisor = TH_TRY(covariance(x, x, 0));
+    if (is({"corr"})) {
+      divisor = TH_TRY(terms_.arithmetic('*', divisor, TH_TRY(covariance(y, y, 0))));
+      divisor = TH_TRY(terms_.call(Function::sqrt, {divisor}, call_.name));
+    }
+    result = TH_TRY(terms_.arithmetic('/', result, divisor));
+    if (is({"regr_intercept"})) {
+      const TermId rise = TH_TRY(terms_.arithmetic('*', result, TH_TRY(aggregate({Fold::sum, x}))));
+      result = TH_TRY(terms_.arithmetic('/', TH_TRY(terms_.arithmetic('-', TH_TRY(aggregate({Fold::sum, y})), rise)),
+                                        TH_TRY(count())));
+    }
+    return if_counted(1, TH_TRY(terms_.choose(TH_TRY(terms_.within(divisor, 0, 0)), TH_TRY(terms_.null()), result)));
   }
 
   Result<Constant> fraction_at(TermId id) {
@@ -233,8 +272,8 @@ bool is_list_aggregate(std::string_view function) {
 }
 
 bool is_aggregate(std::string_view function) {
-  return is_list_aggregate(function) || function == "mode" || contains(kPlain, function) ||
-         contains(kSpreads, function) || contains(kPercentiles, function);
+  return is_list_aggregate(function) || function == "mode" || contains(kOfPairs, function) ||
+         contains(kPlain, function) || contains(kSpreads, function) || contains(kPercentiles, function);
 }
 
 int bits_of(Fold fold, int of_term) {

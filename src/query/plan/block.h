@@ -70,6 +70,7 @@ struct Block {
   std::vector<TermId> keys;
   std::vector<Aggregated> aggregates;
   std::optional<Certain> certain;
+  bool may_be_windowed = false;  // See groups_as_windows().
   std::vector<TermId> having;
   bool has_windows = false;
   std::vector<TermId> qualify;  // Conditions on the windows.

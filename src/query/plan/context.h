@@ -89,7 +89,7 @@ struct Remedies {
   bool splits = false;           // Numbers that may pass 64 bits leave the hosts in two halves.
   bool prunes = false;           // Hosts send only the extremes of strings, and rank no group whose sum is null.
   bool narrows_lookups = false;  // A subquery that stands for a value is run only for its outer rows.
-  std::uint32_t passes = 1;      // In which distinct values are counted.
+  bool windows_groups = false;   // Groups by the partition key, which are grouped again, stay on their hosts.
 };
 
 // What a plan depends on beside the statement.

@@ -120,6 +120,9 @@ Result<TermId> ExpressionBinder::bind_function(const Syntax& call, Place place) 
     if (otherwise.type == Type() && otherwise.value == 0) return bind_aggregate_call(call.args[0], place, OfNone::zero);
   }
   if (call.distinct || call.filtered) return unsupported("the aggregate " + call.name);
+  if (contains(Names{"extract", "date_part"}, call.name) && call.args.size() == 2 &&
+      call.args[1].kind == Form::function && call.args[1].name == "age" && call.args[1].args.size() == 2)
+    return bind({Form::function, "part_of_age", {call.args[0], call.args[1].args[0], call.args[1].args[1]}}, place);
   if (is_series(call.name)) return bind_series_call(call);
   const bool takes_texts = contains(Names{"concat", "concat_ws", "format", "quote_literal"}, call.name);
   const std::vector<TermId> args = TH_TRY(takes_texts ? bind_as_texts(call.args, place) : bind_all(call.args, place));

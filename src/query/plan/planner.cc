@@ -36,7 +36,11 @@ void move_conditions_of_keys(Context& context, Block& block) {
 std::optional<Scan> as_one_scan(Context& context, const Block& block) {
   const Source& source = block.sources[0];
   if (block.sources.size() != 1 || !source.is_stored()) return std::nullopt;
-  Scan scan{.source = &source, .where = block.where, .keys = block.keys, .having = block.having};
+  Scan scan{.source = &source,
+            .where = block.where,
+            .keys = block.keys,
+            .may_be_windowed = block.may_be_windowed,
+            .having = block.having};
   for (const auto& [aggregate, result] : block.aggregates) {
     const bool compares = aggregate.distinct || aggregate.fold > Fold::sum;
     if (aggregate.fold >= Fold::percentile || (compares && context.is_split(aggregate.term))) return std::nullopt;

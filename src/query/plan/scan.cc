@@ -23,6 +23,7 @@ class ScanPlanner {
     stage_.lists_rows = scan_.lists_rows;
     stage_.is_joined = scan_.is_joined;
     stage_.may_prune = scan_.may_prune;
+    stage_.may_be_windowed = scan_.may_be_windowed;
     stage_.is_looked_up = context.is_in_lookup;
   }
 
@@ -45,6 +46,10 @@ class ScanPlanner {
     by_partition_.is_set = by_partition_ != RowPlan::ByPartition() || (scan_.lists_rows && !ordering) ||
                            std::ranges::any_of(rows_.terms, is_narrowed);
     if (ordering) rank(*std::move(ordering));
+    for (const std::uint32_t tally : censuses_) {
+      stage_.plan.orderings.push_back(
+          {.tally = tally, .keep = 0, .group = std::vector(scan_.keys.empty() ? 0 : 1, abi::KeyPart::text)});
+    }
     if (!source_.is_prepared()) number_columns();
     return finish();
   }
@@ -58,8 +63,17 @@ class ScanPlanner {
         return each.tally == tally && each.fold <= Fold::sum;
       };
       if (std::ranges::any_of(stage_.aggregates, needs_all)) continue;
+      // The values of a key or of an index are known to be many.
+      const Schema& schema = *source_.table.schema;
+      const auto has_many_values = [&](const Scan::Aggregated& each) {
+        const Column* const column = context_.input_of(each.term).stored;
+        return column != nullptr && each.fold > Fold::sum && column->type == ColumnType::string &&
+               (contains(schema.primary_key, column->id) || contains(schema.indexes, column->id));
+      };
       stage_.may_prune = true;
-      if (context_.surroundings.remedies().prunes) by_partition_.extremes.push_back(tally);
+      if (context_.surroundings.remedies().prunes ||
+          (context_.level >= kPartitionLevel && std::ranges::any_of(scan_.aggregates, has_many_values)))
+        by_partition_.extremes.push_back(tally);
     }
   }
 
@@ -85,13 +99,18 @@ class ScanPlanner {
     const TermId term = of_rows(aggregate.term);
     if (!aggregate.needs_values(terms_))
       return {aggregate.fold, 0, place_measure({aggregate.fold, term}, aggregate.once), aggregate.unrounded};
-    std::vector<TermId> keys = tallies[0].keys;
-    keys.push_back(term);
-    const auto found = std::ranges::find(tallies, keys, &RowPlan::Tally::keys);
-    const auto number = static_cast<std::uint32_t>(found - tallies.begin());
-    if (found == tallies.end())
-      tallies.push_back({.keys = keys, .composite = keys.size() > 1, .measures = {{Fold::count, of_rows(one)}}});
-    return {aggregate.fold, number};
+    const bool is_of_census = aggregate.fold <= Fold::sum && context_.level >= kPartitionLevel;
+    const auto [found, is_new] = by_values_.try_emplace({term, is_of_census}, tallies.size());
+    const std::uint32_t number = found->second;
+    if (is_new) {
+      std::vector<TermId> keys = is_of_census ? std::vector<TermId>() : tallies[0].keys;
+      keys.push_back(term);
+      tallies.push_back({.keys = keys, .composite = !scan_.keys.empty(), .measures = {{Fold::count, of_rows(one)}}});
+      if (is_of_census) censuses_.push_back(number);
+    }
+    const bool adds_values = is_of_census && aggregate.fold == Fold::sum;
+    if (adds_values) tallies[number].measures.resize(2, {Fold::sum, term});
+    return {.fold = aggregate.fold, .tally = number, .measure = adds_values ? 1U : 0U, .is_of_census = is_of_census};
   }
 
   std::uint32_t place_measure(RowPlan::Measure measure, bool once) {
@@ -152,7 +171,9 @@ class ScanPlanner {
   StagePlan stage_;
   RowPlan& rows_ = stage_.rows;
   RowPlan::ByPartition by_partition_;
-  std::map<TermId, TermId> copied_;  // To `rows_`.
+  std::map<TermId, TermId> copied_;                             // To `rows_`.
+  std::map<std::pair<TermId, bool>, std::uint32_t> by_values_;  // The tallies of a term, and whether for a census.
+  std::vector<std::uint32_t> censuses_;
 };
 
 }  // namespace

@@ -24,7 +24,8 @@ struct Scan {
   // Its groups stand for rows: its keys are columns, and `sorts` rests on them.
   bool lists_rows = false;
   bool is_joined = false;  // On the coordinator.
-  bool may_prune = false;  // See StagePlan.
+  bool may_prune = false;  // See StagePlan, also for the next.
+  bool may_be_windowed = false;
 
   // Hosts may leave out the groups that fail these, or that are not among the first `limit`.
   std::vector<TermId> having;

@@ -5,6 +5,7 @@
 #include "query/plan/dependent.h"
 #include "query/plan/derived.h"
 #include "query/plan/series.h"
+#include "query/plan/windows.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -162,6 +163,8 @@ class SourceBinder {
     Outside outside(context_, scope_, from.is_lateral);
     std::vector<Block> branches = TH_TRY(bind_branches(from, outside));
     const bool may_lend_groups = is_alone && !use_.changes_them;
+    if (branches.size() == 1 && !may_lend_groups && !is_left(from) && !outside.is_used())
+      TH_TRY(groups_as_windows(context_, branches[0]));
     if (Block& first = branches[0]; branches.size() == 1 && !is_left(from) && first.takes_conditions() &&
                                     !first.distinct && (!first.is_grouped || may_lend_groups) &&
                                     (first.sorts.empty() || !use_.shows_order))

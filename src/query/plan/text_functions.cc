@@ -131,6 +131,8 @@ Result<TermId> format(const Invocation& call) {
 
 constexpr std::array kBuiltins{
     Builtin{"format", 1, SIZE_MAX, format},
+    Builtin{"md5", 1, 1, plain_call<Function::md5>},
+    Builtin{"translate", 3, 3, plain_call<Function::translate>},
     Builtin{"quote_ident", 1, 1, plain_call<Function::quote_ident>},
     Builtin{"quote_literal", 1, 1, [](const Invocation& call) { return quote_literal(call.terms, call.args[0]); }},
     Builtin{"length char_length character_length", 1, 1, plain_call<Function::length>},

@@ -3,6 +3,7 @@
 
 #include "ingest/formats/bad_input.h"
 #include "query/plan/builtins.h"
+#include "query/plan/functions.h"
 #include "query/run/calendar.h"
 #include "query/run/time_text.h"
 #include "query/sql/refusal.h"
@@ -143,6 +144,28 @@ Result<TermId> date_diff(const Invocation& call) {
   return is_week ? whole(terms, periods, 7) : periods;
 }
 
+// extract(unit from age(a, b)), whose arguments are these three. A month counts once it is complete.
+Result<TermId> part_of_age(const Invocation& call) {
+  Terms& terms = call.terms;
+  const Constant width = TH_TRY(unit_at(call));
+  if (width.months != 1 && width.months != 12) return unsupported("a part of age() other than its years or months");
+  std::array<TermId, 2> months{};
+  std::array<TermId, 2> rests{};
+  for (const std::size_t at : {0, 1}) {
+    const TermId time = TH_TRY(terms.local(call.args[1 + at], "age"));
+    const Constant month{.type = kInterval, .value = 0, .months = 1};
+    months[at] = TH_TRY(period_of(terms, month, time));
+    rests[at] = TH_TRY(terms.arithmetic('-', time, TH_TRY(bucket(terms, month, time, terms.local_type()))));
+  }
+  // In halves of a month, of which the rests give one more or one less.
+  const TermId apart = TH_TRY(terms.arithmetic('-', months[0], months[1]));
+  const TermId rest = TH_TRY(terms.retype(TH_TRY(terms.arithmetic('-', rests[0], rests[1])), Type()));
+  const TermId halves = TH_TRY(terms.arithmetic('+', TH_TRY(terms.arithmetic('+', apart, apart)),
+                                                TH_TRY(call_function(terms, "sign", {&rest, 1}, 0))));
+  const TermId periods = TH_TRY(whole(terms, halves, Int128{2} * width.months));
+  return width.months == 1 ? terms.arithmetic('%', periods, TH_TRY(terms.integer(12))) : periods;
+}
+
 Result<TermId> to_timestamp(const Invocation& call) {
   Terms& terms = call.terms;
   if (call.args.size() == 2) return unsupported("to_timestamp with a pattern");
@@ -189,6 +212,7 @@ constexpr std::array kBuiltins{
     Builtin{"date_diff datediff", 3, 3, date_diff},
     Builtin{"to_char strftime", 2, 2, format},
     Builtin{"dayname monthname", 1, 1, format},
+    Builtin{"part_of_age", 3, 3, part_of_age},
     // The two meanings of AT TIME ZONE.
     Builtin{"to_local_time", 2, 2, convert_zone<Function::to_local>},
     Builtin{"from_local_time", 2, 2, convert_zone<Function::from_local>},

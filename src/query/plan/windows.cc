@@ -22,6 +22,14 @@ Result<TermId> add_window(Context& context, const WindowTerm& window, Type type,
   return id;
 }
 
+// After its groups.
+bool has_lookups(const Context& context, const Block& block) {
+  bool has_one = false;
+  for (const std::vector<TermId>& terms : {block.having, block.last_terms()})
+    context.walk(terms, [&](TermId id) { return !(has_one |= context.lookups.contains(id)); });
+  return has_one;
+}
+
 // Makes SQL's window functions of the few that run.
 class WindowBinder final : public AggregatedRows {
  public:
@@ -220,6 +228,41 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
   source.has_windows = true;
   source.before = std::exchange(block.where, std::exchange(block.qualify, {}));
   block.has_windows = false;
+}
+
+Result<> groups_as_windows(Context& context, Block& block) {
+  const Source& source = block.sources[0];
+  if (context.level < kPartitionLevel || block.sources.size() != 1 || !source.is_stored() || source.is_prepared() ||
+      !block.takes_conditions() || block.distinct)
+    return {};
+  const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
+  const auto is_window = [&](const Block::Aggregated& each) {
+    return each.aggregate.adds_up() && is_own(each.aggregate.term);
+  };
+  block.may_be_windowed =
+      std::ranges::any_of(block.keys, [&](TermId id) { return context.input_of(id).is_partition_key; }) &&
+      std::ranges::all_of(block.keys, is_own) && std::ranges::all_of(block.where, is_own) &&
+      std::ranges::all_of(block.aggregates, is_window) && !has_lookups(context, block);
+  if (!block.may_be_windowed || !context.surroundings.remedies().windows_groups) return {};
+  const Owner select = TH_TRY(context.new_owner());
+  std::map<TermId, TermId> replaced;
+  for (const auto& [aggregate, result] : block.aggregates) {
+    const WindowTerm window{select, block.keys, {}, {WindowFunction::fold, aggregate.fold}, aggregate.term};
+    replaced[result] = TH_TRY(add_window(context, window, context.terms.type(result), context.terms[result].nullable,
+                                         context.bits_of(result)));
+  }
+  Block rows{.sources = block.sources,
+             .where = block.where,
+             .has_windows = true,
+             .outputs = block.outputs,
+             .sorts = block.sorts};
+  rows.qualify = {TH_TRY(context.terms.within(TH_TRY(row_number_term(context, select, block.keys, {})), 1, 1))};
+  for (const TermId condition : block.having) rows.qualify.push_back(TH_TRY(context.rewrite(condition, replaced)));
+  for (Block::Output& output : rows.outputs) output.term = TH_TRY(context.rewrite(output.term, replaced));
+  for (SortTerm& sort : rows.sorts) sort.term = TH_TRY(context.rewrite(sort.term, replaced));
+  move_windows_to_hosts(context, rows, select);
+  block = std::move(rows);
+  return {};
 }
 
 }  // namespace th::query

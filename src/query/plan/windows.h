@@ -19,4 +19,9 @@ bool keeps_partitions_whole(const Context& context, const Block& block, TermId c
 // its hosts compute. The block then has none, so it can be flattened, and its rows need not travel.
 void move_windows_to_hosts(Context& context, Block& block, Owner select);
 
+// Groups that each lie within one partition key are the first rows of windows on the hosts. The block then has none, so
+// it can be flattened into one that groups them again. That is a scan each time, so it only marks such a block unless
+// Remedies::windows_groups is set.
+Result<> groups_as_windows(Context& context, Block& block);
+
 }  // namespace th::query

@@ -27,13 +27,13 @@ constexpr std::array<std::string_view, std::to_underlying(to_float4) + 1> kSigna
     // Of any type.
     "ns", "sn", "nni", "*ii", "nin",
     // Of floats.
-    "ssif", "ff", "fi", "ff", "ff", "ff", "ff", "ff", "ff", "fff",
+    "ssif", "fff", "fi", "ff", "ff", "ff", "ff", "ff", "ff", "fff",
     // Of strings.
     "si", "si", "ssi", "ssb", "ssb", "sb", "ss", "ss", "ss", "ss", "ss", "sss", "siis", "sis", "sis", "sss", "sss",
     "ssis", "ssss", "siss", "siss", "sis",
     // Structured.
     "aa", "*s", "aa", "ai", "aib", "ais", "*ai", "ass", "aaa", "ssa", "ia", "ai", "ii", "*s", "ss", "sa", "*a", "iii",
-    "iii", "ff"};
+    "iii", "ss", "ssss", "ff"};
 
 // Bounds the time that one byte of a string takes.
 constexpr int kMostExpressionSteps = 1000;
@@ -80,19 +80,19 @@ std::int64_t hash_of(const Call::Argument& value, Type type, Int128 seed) {
                                        : XXH3_64bits_withSeed(&cell, sizeof cell, narrow_seed));
 }
 
-// The square of a smaller float has bits that no float holds.
-std::optional<double> rest_of_square(double x) {
-  constexpr double kLeast = 0x1p-480;
-  if (x != 0 && (std::fabs(x) < kLeast || !std::isfinite(x * x))) return std::nullopt;
-  const double square = x * x;
-  return std::fma(x, x, -square);
+// A smaller product has bits that no float holds.
+std::optional<double> rest_of_product(double x, double y) {
+  constexpr double kLeast = 0x1p-960;
+  const double product = x * y;
+  if (!std::isfinite(product) || (x != 0 && y != 0 && std::fabs(product) < kLeast)) return std::nullopt;
+  return std::fma(x, y, -product);
 }
 
 std::optional<double> of_float(Function function, double x, double y) {
   if ((function == sqrt && x < 0) || (function >= ln && function <= log2 && x <= 0)) return std::nullopt;
   switch (function) {
-    case square_rest:
-      return rest_of_square(x);
+    case product_rest:
+      return rest_of_product(x, y);
     case sqrt:
       return std::sqrt(x);
     case cbrt:
@@ -196,7 +196,7 @@ Call::~Call() = default;
 std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) {
   if (structured_) return (*structured_)(args, out);
   if (function_ < to_text) return of_times(args, out);
-  if (function_ < variance) return of_any(args, out);
+  if (function_ < covariance) return of_any(args, out);
   if (function_ < length) return of_floats(args);
   if (function_ <= matches) return measure(args[0].text, args[1].text);
   const bool fits = expression_ ? append_matched(out, args[0].text) : append_text(out, function_, args);
@@ -205,7 +205,8 @@ std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) 
 
 std::uint64_t Call::cost(const Arguments& args) const {
   constexpr std::uint64_t kUnitsOfACall = 20;
-  if (structured_) return kUnitsOfACall * (4 + args[0].text.size() + args[1].text.size());
+  if (structured_)
+    return kUnitsOfACall * (4 + args[0].text.size() + args[1].text.size()) + args[0].text.size() * args[1].text.size();
   const std::uint64_t of_a_byte = expression_ ? expression_->ProgramSize() : args[1].text.size() + 1;
   return kUnitsOfACall * (1 + term_.texts.size()) + args[0].text.size() * of_a_byte;
 }
@@ -241,9 +242,9 @@ std::optional<Int128> Call::of_floats(const Arguments& args) const {
     const double whole = std::nearbyint(real_of(args[0].cell));
     return whole >= -0x1p63 && whole < 0x1p63 ? std::optional<Int128>(static_cast<std::int64_t>(whole)) : std::nullopt;
   }
-  const std::optional<double> result = function_ == variance
-                                           ? variance_of(args[0].text, args[1].text, args[2].cell, term_.high.low == 1)
-                                           : of_float(function_, real_of(args[0].cell), real_of(args[1].cell));
+  const std::optional<double> result =
+      function_ == covariance ? covariance_of(args[0].text, args[1].text, args[2].cell, term_.high.low == 1)
+                              : of_float(function_, real_of(args[0].cell), real_of(args[1].cell));
   return result.transform(cell_of);
 }
 

@@ -27,9 +27,9 @@ enum class Function : std::uint8_t {
   hash,            // Of a cell, with a seed.
   bucket,          // The least value of a cell's bucket in a group. `list` has the Buckets.
   // Of floats.
-  variance,     // From spelled sums of values and of squares, and their count. `high` is 1 for a sample.
-  square_rest,  // What rounding takes from the square.
-  round_even,   // To an integer.
+  covariance,    // See covariance_of(). `high` is 1 for a sample.
+  product_rest,  // What rounding takes from the product.
+  round_even,    // To an integer.
   sqrt,
   cbrt,
   exp,
@@ -80,6 +80,8 @@ enum class Function : std::uint8_t {
   to_json,
   bit_and,
   bit_or,
+  md5,
+  translate,
   to_float4,
 };
 

@@ -25,7 +25,8 @@ struct Title {
     const std::size_t keys = stage.rows.tallies[0].keys.size();
     parts.push_back(stage.lists_rows ? "rows" : keys == 0 ? "one group" : "groups by " + counted(keys, "key"));
     if (stage.rows.tallies.size() > 1) parts.emplace_back("their distinct values");
-    if (!stage.plan.ranks.empty() || !stage.plan.orderings.empty()) parts.emplace_back("only those that may be needed");
+    if (!stage.plan.ranks.empty() || std::ranges::count(stage.plan.orderings, 0U, &abi::Ordering::tally) != 0)
+      parts.emplace_back("only those that may be needed");
     parts.emplace_back(stage.rows.by_partition->is_set ? "never reused" : "reusable");
     return fmt::format("Hosts of {}: {}", stage.rows.table, fmt::join(parts, ", "));
   }

@@ -182,12 +182,15 @@ Result<Values> fold_into_lists(Type type, std::string_view separator, const Valu
   return std::move(lists).finish();
 }
 
-std::optional<double> variance_of(std::string_view sum, std::string_view squares, Int128 count, bool of_sample) {
-  Limbs of_values{};
-  Limbs of_squares{};
+std::optional<double> covariance_of(std::string_view sums, std::string_view products, Int128 count, bool of_sample) {
+  std::size_t end = 0;
+  while (end < sums.size() && !sums.substr(end).starts_with(kBetweenSums)) end += kSpelledLimbBytes;
+  std::array<Limbs, 3> limbs{};
   const Int128 divisor = count - (of_sample ? 1 : 0);
-  if (divisor <= 0 || !add_spelled(of_values, sum, 1) || !add_spelled(of_squares, squares, 1)) return std::nullopt;
-  return nearest_variance(of_values, of_squares, count, divisor);
+  if (divisor <= 0 || end >= sums.size() || !add_spelled(limbs[0], sums.substr(0, end), 1) ||
+      !add_spelled(limbs[1], sums.substr(end), 1) || !add_spelled(limbs[2], products, 1))
+    return std::nullopt;
+  return nearest_covariance(limbs[0], limbs[1], limbs[2], count, divisor);
 }
 
 std::string spell_real_sum(const Limbs& limbs) {

@@ -23,7 +23,9 @@ Result<Values> fold_into_lists(Type type, std::string_view separator, const Valu
 
 // A sum of floats that is not yet rounded, as bytes.
 std::string spell_real_sum(const abi::RealSum::Limbs& limbs);
-// Rounded once, from such sums of the values and of their squares. Nothing if there are too few values.
-std::optional<double> variance_of(std::string_view sum, std::string_view squares, Int128 count, bool of_sample);
+// Stands between two of those. It spells a limb of zero, which neither has.
+inline constexpr std::string_view kBetweenSums{"\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0", 1 + sizeof(Int128)};
+// Rounded once, from two such sums of values and one of their products. Nothing if there are too few values.
+std::optional<double> covariance_of(std::string_view sums, std::string_view products, Int128 count, bool of_sample);
 
 }  // namespace th::query

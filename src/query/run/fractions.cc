@@ -78,16 +78,17 @@ double nearest_real(Int128 value, int scale, Int128 divisor) {
   return nearest_to({Long(value) * Long(raise), Long(divisor) * Long(lower)});
 }
 
-double nearest_variance(std::span<const Int128> sum, std::span<const Int128> squares, Int128 count, Int128 divisor) {
+double nearest_covariance(std::span<const Int128> one, std::span<const Int128> other, std::span<const Int128> products,
+                          Int128 count, Int128 divisor) {
   constexpr unsigned kLimbBits = 32;
-  const Long one = Long(1) << 1074U;
+  const Long unit = Long(1) << 1074U;
   const auto units_of = [](std::span<const Int128> limbs) {
     Long units = 0;
     for (const Int128 limb : limbs | std::views::reverse) units = units * (std::int64_t{1} << kLimbBits) + limb;
     return units;
   };
-  const Long total = units_of(sum);
-  return nearest_to({units_of(squares) * one * count - total * total, one * one * count * divisor});
+  return nearest_to(
+      {units_of(products) * unit * count - units_of(one) * units_of(other), unit * unit * count * divisor});
 }
 
 struct Fractions::Longs {

@@ -13,8 +13,9 @@ namespace th::query {
 // The float nearest to value / (10^scale * divisor). A division in long double would round twice.
 double nearest_real(Int128 value, int scale, Int128 divisor = 1);
 
-// The float nearest to (count * squares - sum * sum) / (count * divisor), for the limbs of two finite RealSums.
-double nearest_variance(std::span<const Int128> sum, std::span<const Int128> squares, Int128 count, Int128 divisor);
+// The float nearest to (count * products - one * other) / (count * divisor), for the limbs of three finite RealSums.
+double nearest_covariance(std::span<const Int128> one, std::span<const Int128> other, std::span<const Int128> products,
+                          Int128 count, Int128 divisor);
 
 // A rational number, not always in lowest terms. One whose parts pass 64 bits lies in the Fractions that made it.
 struct Fraction {

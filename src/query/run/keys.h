@@ -33,6 +33,15 @@ inline void append_descending_key_text(std::string& key, std::string_view text) 
   for (char& each : std::span(key).subspan(start)) each = static_cast<char>(~each);
 }
 
+// Any bytes as one abi::KeyPart::text, which ends with 00 00.
+inline void append_key_part(std::string& key, std::string_view bytes) {
+  for (std::size_t zero = bytes.find('\0'); zero != std::string_view::npos; zero = bytes.find('\0')) {
+    key.append(bytes.substr(0, zero + 1)) += '\1';
+    bytes.remove_prefix(zero + 1);
+  }
+  key.append(bytes).append(2, '\0');
+}
+
 // These take a part off the front of a key. One that is cut short gives some value.
 inline bool take_key_null(std::string_view& key) {
   const bool is_null = key.starts_with(kNullKey);

@@ -150,7 +150,8 @@ struct RowPlan {
     bool operator==(const Measure&) const = default;
   };
   // The first tally has the groups. Each other one has the distinct values of a term in each group, as its last key,
-  // and leaves out the rows where that is null.
+  // and leaves out the rows where that is null. It counts their rows, and may also add up the value. If it is composite
+  // with one key, it is made for a census: the key of the first tally goes before that one, as one abi::KeyPart::text.
   struct Tally {
     std::vector<TermId> keys;
     bool composite = false;  // See keys.h. Otherwise it has no key, or one that is a text or never null.

@@ -96,7 +96,8 @@ class RowRun {
     // A real has two limbs, and a column of Emitted has room for one a row.
     if (std::ranges::any_of(plan.tallies[0].measures, [&](auto each) { return is_real_sum(plan, each); }))
       batch_rows_ /= 2;
-    arrays_bytes_ = (plan.terms.size() + plan.tallies[0].measures.size() + plan.tallies.size()) * 12 * abi::kChunkRows;
+    arrays_bytes_ =
+        (plan.terms.size() + plan.tallies[0].measures.size() + 2 * plan.tallies.size()) * 12 * abi::kChunkRows;
     arrays_bytes_ += fraction_bytes(plan.terms, abi::kChunkRows);
   }
 
@@ -275,9 +276,12 @@ class RowRun {
     std::vector<std::int64_t> codes(kEveryPlace.begin(), kEveryPlace.begin() + count);
     keys_.assign(plan_.tallies.size(), {});
     keys_[tally] = codes;
-    measures_.assign(plan_.tallies[0].measures.size() + plan_.tallies.size() - 1, {});
-    measures_[plan_.tallies[0].measures.size() + tally - 1] = {std::span(kOnes).first(count),
-                                                               std::span(kEveryPlace).first(count)};
+    measures_.clear();
+    for (const RowPlan::Tally& each : plan_.tallies) {
+      measures_.resize(measures_.size() + each.measures.size());
+      if (&each == &plan_.tallies[tally])
+        measures_.back() = {std::span(kOnes).first(count), std::span(kEveryPlace).first(count)};
+    }
     Dictionaries made;
     made.add(made_keys_);
     TH_TRY(sink_.add({keys_, measures_, made.texts()}));
@@ -339,7 +343,11 @@ class RowRun {
     const EmittedTexts texts = dictionaries_.texts();
     std::int64_t* const out = numbers_.take();
     std::string& bytes = made_keys_.bytes();
-    const Places repeated = find_repeats(tally.keys, rows);
+    const bool follows_group = &tally != plan_.tallies.data() && tally.keys.size() == 1;
+    std::vector<TermId> parts = follows_group ? plan_.tallies[0].keys : std::vector<TermId>();
+    parts.insert(parts.end(), tally.keys.begin(), tally.keys.end());
+    const Places repeated = find_repeats(parts, rows);
+    std::string group;
     for (std::size_t at = 0; const std::uint16_t row : rows) {
       if (repeated[at] != at) {
         out[at] = out[repeated[at]];
@@ -347,7 +355,12 @@ class RowRun {
         continue;
       }
       const std::size_t start = bytes.size();
-      for (const TermId& id : tally.keys) {
+      for (const TermId& id : parts) {
+        if (follows_group && &id == &parts.back()) {
+          group.assign(bytes, start);
+          bytes.resize(start);
+          append_key_part(bytes, group);
+        }
         const Term& term = plan_.terms[id];
         const std::uint8_t flags = evaluator_[id].flags[row];
         const std::int64_t value = comparable(evaluator_[id].values[row], term.type);
@@ -355,7 +368,7 @@ class RowRun {
         if (term.nullable) bytes += flags != 0 ? kNullKey[0] : '\0';
         if (flags != 0) continue;
         term.type.kind != Kind::text ? append_key_number(bytes, value)
-        : contains(plan_.by_partition->descending, static_cast<std::uint32_t>(&id - tally.keys.data()))
+        : contains(plan_.by_partition->descending, static_cast<std::uint32_t>(&id - parts.data()))
             ? append_descending_key_text(bytes, texts[value])
             : append_key_text(bytes, texts[value]);
       }
@@ -432,14 +445,15 @@ bool is_sound(const RowPlan& plan) {
            (tally.composite || tally.keys.size() <= 1) && !tally.measures.empty() &&
            tally.measures.size() <= abi::kMaxTallyColumns &&
            std::ranges::all_of(tally.measures, is_term, &RowPlan::Measure::term) &&
-           (&tally == plan.tallies.data() || (tally.measures.size() == 1 && tally.measures[0].fold == Fold::count));
+           (&tally == plan.tallies.data() || (tally.measures.size() <= 2 && tally.measures[0].fold == Fold::count &&
+                                              !is_real_sum(plan, tally.measures.back())));
   };
   const auto is_count = [&](std::uint32_t at) {
     return at < plan.tallies[0].measures.size() && plan.tallies[0].measures[at].fold == Fold::count;
   };
   const auto has_texts = [&](std::uint32_t at) {
     return at > 0 && at < plan.tallies.size() && plan.terms[plan.tallies[at].keys.back()].type.kind == Kind::text &&
-           plan.tallies[0].composite == !plan.tallies[0].keys.empty();
+           plan.tallies[at].measures.size() == 1 && plan.tallies[0].composite == !plan.tallies[0].keys.empty();
   };
   return inputs && are_sound(plan.terms, *inputs) && (!plan.where || is_term(*plan.where)) && !plan.tallies.empty() &&
          plan.tallies.size() <= abi::kMaxTallies && std::ranges::all_of(plan.tallies, is_tally) &&

@@ -38,7 +38,9 @@ class GroupReader {
   Result<Relation> run() {
     Relation output = TH_TRY(read_keys());
     for (const StagePlan::Aggregate& aggregate : stage_.aggregates)
-      output.add(TH_TRY(aggregate.tally == 0 ? read_measure(aggregate) : fold_distinct(aggregate)));
+      output.add(TH_TRY(aggregate.tally == 0     ? read_measure(aggregate)
+                        : aggregate.is_of_census ? read_census(aggregate)
+                                                 : fold_distinct(aggregate)));
     std::vector<Row> order(listed_);
     std::iota(order.begin(), order.end(), 0);
     const auto before = [this](Row a, Row b) { return is_in_order(partial_[0], a, b); };
@@ -114,6 +116,22 @@ class GroupReader {
     }
     if (listed_ < groups_) read.append(0, aggregate.fold <= Fold::sum && !aggregate.unrounded ? 0 : kNull);
     return std::move(read).finish();
+  }
+
+  Result<Values> read_census(const StagePlan::Aggregate& aggregate) {
+    const Type type = rows_.terms[rows_.tallies[aggregate.tally].keys.back()].type;
+    Values values = TH_TRY(work_.new_column(aggregate.fold == Fold::count ? Type() : type, groups_));
+    absl::flat_hash_map<std::string_view, Int128> by_name;
+    for (Row row = 0; !partial_.empty() && row < partial_[aggregate.tally].size(); ++row) {
+      const abi::TallyView& census = partial_[aggregate.tally];
+      by_name[keys_.empty() ? "" : census.bytes_key(row)] = census.columns[aggregate.measure].values.wide(row).value();
+    }
+    for (Row group = 0; group < groups_; ++group) {
+      text_.clear();
+      if (!keys_.empty()) append_key_part(text_, partial_[0].bytes_key(group));
+      values.append(by_name.contains(text_) ? by_name.at(text_) : 0);
+    }
+    return values;
   }
 
   // A group that a ranking has left out is passed over.

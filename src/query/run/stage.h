@@ -11,8 +11,9 @@ struct StagePlan {
   struct Aggregate {
     Fold fold = Fold::count;
     std::uint32_t tally = 0;
-    std::uint32_t measure = 0;  // Only in the first tally.
+    std::uint32_t measure = 0;
     bool unrounded = false;     // A sum of floats, as spell_real_sum() gives it.
+    bool is_of_census = false;  // Its tally has a row for each group, and not the values.
 
     bool operator==(const Aggregate&) const = default;
   };
@@ -20,10 +21,11 @@ struct StagePlan {
   RowPlan rows;
   abi::Plan plan;  // What a handler would return. Its arguments are `rows`.
   std::vector<Aggregate> aggregates;
-  bool lists_rows = false;    // Each group stands for rows that are equal.
-  bool is_joined = false;     // The coordinator joins its groups to other rows.
-  bool is_looked_up = false;  // Remedies::narrows_lookups would make it send less.
-  bool may_prune = false;     // Remedies::prunes would make it send less.
+  bool lists_rows = false;       // Each group stands for rows that are equal.
+  bool is_joined = false;        // The coordinator joins its groups to other rows.
+  bool is_looked_up = false;     // Remedies::narrows_lookups would make it send less.
+  bool may_be_windowed = false;  // So would Remedies::windows_groups.
+  bool may_prune = false;        // Remedies::prunes would make it send less.
 };
 
 // The partial has the tallies of describe(stage.rows), or is empty if no row was read.

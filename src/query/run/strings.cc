@@ -98,6 +98,15 @@ void append_reversed(std::string& out, std::string_view text) {
   for (; !text.empty(); text.remove_suffix(last_character(text).size())) out += last_character(text);
 }
 
+void append_translated(std::string& out, std::string_view text, std::string_view from, std::string_view to) {
+  while (!text.empty()) {
+    const std::string_view character = left(text, 1);
+    const std::int64_t place = place_of(from, character);
+    out += place == 0 ? character : substring(to, place, 1);
+    text.remove_prefix(character.size());
+  }
+}
+
 bool append_replaced(std::string& out, std::string_view text, std::string_view part, std::string_view by) {
   const std::size_t most = out.size() + kMaxStringBytes;
   for (std::size_t at = text.find(part); !part.empty() && at != std::string_view::npos; at = text.find(part)) {

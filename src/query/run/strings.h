@@ -25,6 +25,8 @@ std::string_view split_part(std::string_view text, std::string_view separator, s
 void append_upper(std::string& out, std::string_view text);
 void append_lower(std::string& out, std::string_view text);
 void append_reversed(std::string& out, std::string_view text);
+// Each character of `from` becomes the one at its place in `to`, or is dropped.
+void append_translated(std::string& out, std::string_view text, std::string_view from, std::string_view to);
 bool append_replaced(std::string& out, std::string_view text, std::string_view part, std::string_view by);
 // The first characters of the text over and over.
 bool append_cycle(std::string& out, std::string_view text, std::int64_t count);

@@ -2,8 +2,11 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
+#include <openssl/evp.h>
 
+#include "base/hash.h"
 #include "ingest/formats/cell_text.h"
+#include "query/run/strings.h"
 #include "query/sql/identifiers.h"
 
 namespace th::query {
@@ -31,6 +34,14 @@ void append_as_json(std::string& out, const Call::Argument& value, Type type) {
   const bool is_bare =
       type.kind == Kind::boolean || type.kind == Kind::exact || (type.is_float() && std::isfinite(real_of(value.cell)));
   is_bare ? void(out += text) : append_json(out, {.type = ColumnType::string}, std::string_view(text));
+}
+
+bool append_md5(std::string& out, std::string_view text) {
+  static const EVP_MD* const kMd5 = EVP_MD_fetch(nullptr, "MD5", nullptr);
+  std::array<std::uint8_t, 16> digest{};
+  if (EVP_Digest(text.data(), text.size(), digest.data(), nullptr, kMd5, nullptr) != 1) return false;
+  out += to_hex(digest);
+  return true;
 }
 
 Elements split(std::string_view text, std::string_view separator) {
@@ -62,6 +73,8 @@ std::optional<Int128> StructuredCall::operator()(const Call::Arguments& args, st
     if (!parts) return std::nullopt;
     append_array(out, {parts->begin(), parts->end()});
   }
+  if (function_ == md5 && !append_md5(out, args[0].text)) return std::nullopt;
+  if (function_ == translate) strings::append_translated(out, args[0].text, args[1].text, args[2].text);
   if (function_ == relabel) out += args[0].text;
   if (function_ == to_element) append_element(out, text_of(args[0]));
   if (function_ == split_to_array) append_array(out, split(args[0].text, args[1].text));

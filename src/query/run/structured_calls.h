@@ -5,7 +5,7 @@
 
 namespace th::query {
 
-// The part of Call that computes the functions of arrays, names and keys. One thread.
+// The part of Call that computes the functions of arrays, names, keys and bits. One thread.
 class StructuredCall {
  public:
   StructuredCall(const Term& term, Type first)
