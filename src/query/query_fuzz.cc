@@ -21,7 +21,9 @@ void check_stage(const Round& round) {
 Result<std::string> answer_to(const std::string& sql, Level level) {
   Allowance allowance = kTestAllowance;
   if (sql.size() % 2 == 0) allowance.budget.call_bytes = 1_KiB;  // So that hosts join.
-  return to_json(TH_TRY(answer(TH_TRY(start_sql(sql, level)), 2, allowance, check_stage)), allowance);
+  std::optional<Session> session;
+  if (sql.size() % 3 == 0) session = {.user = "u", .settings = {{"timezone", "Europe/Dublin"}}};
+  return to_json(TH_TRY(answer(TH_TRY(start_sql(sql, level, session)), 2, allowance, check_stage)), allowance);
 }
 
 void ask(const std::string& sql) {
@@ -53,6 +55,12 @@ std::string expression(std::string_view& picks, int depth) {
       "substr(@,@,@);right(@,@);trim(@,@);lpad(@,@,@);repeat(@,@);replace(@,@,@);split_part(@,@,@);strpos(@,@);(@ ~ @);"
       "regexp_replace(@,'.?','\\0\\0','g');(@ ilike @ escape '.');sqrt(@);(@^@);log(@,@);trunc(@,@);div(@,@);"
       "width_bucket(@,@,@,@);stddev(@);var_pop(@);median(@);percentile_disc(@) within group (order by @ desc);"
+      "array[@,@];(@)[@];(@=any(@));(@<all(array[@]));(@)::int[];(@)::text[];array_agg(@ order by @);cardinality(@);"
+      "string_agg(distinct @,'');string_to_array(@,@);array_to_string(@,@);unnest(@);generate_series(@,@,@);corr(@,@);"
+      "array(select @ from t i where @ order by g limit 2);(@>all(select @ from t i));((@,@)<(@,@));(@&@);(@)::real;"
+      "(select sum(@+t.a) from t i);(select count(*) from generate_series(1,t.g%9) s,lateral(select @ limit 1) l);"
+      "(@ in (select t.g from t i except select @));(@)::regclass;format_type(@,@);format('%I%L',@,@);parse_ident(@);"
+      "json_build_object(@,@);translate(@,@,@);mode() within group (order by @);grouping(@);current_setting(@);"
       "rank() over (order by @);lag(@,1,@) over (partition by a order by @);count(distinct a);"
       "sum(@) over (partition by @ order by g range 1 preceding);min(@) over (rows between 1 following and 2 "
       "following)",
@@ -74,6 +82,8 @@ void fuzz(std::string_view bytes) {
   ask(fmt::format("select strftime(e, '{}') from t", text));
   ask(fmt::format("select e + interval '{}' from t", text));
   ask(fmt::format("select regexp_replace(b, '{0}', '{0}', 'g') from t", text));
+  ask(fmt::format("select '{0}'::text[], '{0}'::int[], parse_ident('{0}'), format('{0}', 1)", text));
+  ask(fmt::format("select b = any('{0}'), E'{0}', '{0}'::regclass from t", text));
   const std::string first = expression(bytes, 6);
   const std::string second = expression(bytes, 6);
   ask(fmt::format("select {} x, {} y from t", first, second));
@@ -83,12 +93,18 @@ void fuzz(std::string_view bytes) {
   ask(fmt::format("select *, {} from t order by {} desc nulls first, b desc limit 3", first, second));
   ask(fmt::format("select distinct x, max(y) from (select {} x, {} y from t) v group by 1", first, second));
   ask(fmt::format("select {} x from t union select {} from t order by 1", first, second));
+  ask(fmt::format("select {} x from t intersect all select {} from t", first, second));
+  ask(fmt::format("select distinct on ({}) a from t order by {} desc", first, second));
+  ask(fmt::format("select {} x, {} from t group by cube (1, b)", first, second));
+  ask(fmt::format("select count(y) from t left join lateral (select {} y from t i limit 2) l on {}", first, second));
+  ask(fmt::format("explain select sum(y) from (select a, {} y from t group by a having {}) v", first, second));
   const std::string other = "(select a k, b l, f m, c r from t) o";
   ask(fmt::format("select l, sum(m * {}), avg(c) from t join {} on k = {} group by 1", first, other, second));
   ask(fmt::format("select l, {} from t left join {} on k = g and {} order by 2 limit 2", first, other, second));
   ask(fmt::format("select count({}), sum(z.c) from {} left join t on m = {} left join t z on z.b = l", first, other,
                   second));
   ask(fmt::format("select l, max({}) from t left join {} on k = a and {} group by 1", first, other, second));
+  ask(fmt::format("select l, {} from t full join {} on k = a and {} right join t z using (c)", first, other, second));
   if (const Result<Question> question = question_of({.body = text}))
     std::ignore = parse(question->sql, {question->parameters});
   const std::vector<Parameter> given{Literal{true, text}, Parameter(), std::vector<Literal>(2, {false, "1"})};

@@ -26,8 +26,9 @@ inline Catalog test_catalog(Level level = this_release().newest) {
 
 inline constexpr Allowance kTestAllowance{{1'000'000, 10'000, 256_MiB, 1'000'000, 64_MiB, 16_MiB}, 1h};
 
-inline Result<Step> start_sql(const std::string& sql, Level level = this_release().newest) {
-  return Round::start({.sql = sql, .readable = spell_readable({.admin = true})},
+inline Result<Step> start_sql(const std::string& sql, Level level = this_release().newest,
+                              std::optional<Session> session = {}) {
+  return Round::start({.sql = sql, .readable = spell_readable({.admin = true}), .session = std::move(session)},
                       std::make_shared<const Catalog>(test_catalog(level)), kTestAllowance);
 }
 
