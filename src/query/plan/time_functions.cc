@@ -1,5 +1,7 @@
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
+#include <re2/re2.h>
 
 #include "ingest/formats/bad_input.h"
 #include "query/plan/builtins.h"
@@ -166,9 +168,27 @@ Result<TermId> part_of_age(const Invocation& call) {
   return width.months == 1 ? terms.arithmetic('%', periods, TH_TRY(terms.integer(12))) : periods;
 }
 
+// Only for the patterns that a cast reads too.
+Result<TermId> from_pattern(const Invocation& call) {
+  static const re2::LazyRE2 kIso{R"((?i)YYYY-MM-DD(( |"T")HH24:MI(:SS(\.(US|FF6))?)?)?)"};
+  Terms& terms = call.terms;
+  const std::string pattern = TH_TRY(text_at(terms, call.args[1], "a pattern", "YYYY-MM-DD"));
+  if (!re2::RE2::FullMatch(pattern, *kIso))
+    return unsupported(call.name + " with a pattern unlike 'YYYY-MM-DD HH24:MI:SS.US'");
+  // What follows the pattern's end is passed over. Each field has as many characters as its name, but these two.
+  const std::size_t size = absl::StrReplaceAll(absl::AsciiStrToUpper(pattern),
+                                               {{"HH24", "HH"}, {"\"", ""}, {"US", "123456"}, {"FF6", "123456"}})
+                               .size();
+  TermId text = call.args[0];
+  if (terms.constant_at(text).value_or(Constant()).parameter != 0) text = TH_TRY(text_constant(terms, "2000-01-01"));
+  text = TH_TRY(terms.call(Function::left, {text, TH_TRY(terms.integer(size))}, call.name));
+  if (call.name == "to_date") return cast(terms, "date", {&text, 1});
+  return terms.convert(TH_TRY(cast(terms, "timestamp", {&text, 1})), kTime, call.name);
+}
+
 Result<TermId> to_timestamp(const Invocation& call) {
   Terms& terms = call.terms;
-  if (call.args.size() == 2) return unsupported("to_timestamp with a pattern");
+  if (call.args.size() == 2) return from_pattern(call);
   const TermId seconds = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.number(call.args[0], call.name))));
   return terms.retype(TH_TRY(terms.to_exact(seconds, kSeconds.scale)), kTime);
 }
@@ -205,6 +225,7 @@ constexpr std::array kBuiltins{
     Builtin{"date", 1, 1, [](const Invocation& call) { return date_of(call.terms, call.args[0]); }},
     Builtin{"make_date", 3, 3, plain_call<Function::make_date>},
     Builtin{"to_timestamp", 1, 2, to_timestamp},
+    Builtin{"to_date", 2, 2, from_pattern},
     Builtin{"date_trunc", 2, 3, date_trunc},
     Builtin{"time_bucket date_bin", 2, 3, time_bucket},
     Builtin{"extract date_part", 2, 2, extract},

@@ -30,6 +30,7 @@ const std::map<std::string, std::string>& default_settings() {
                                              {"in_hot_standby", "off"},
                                              {"integer_datetimes", "on"},
                                              {"is_superuser", "off"},
+                                             {"jit", "off"},
                                              {"lc_collate", "C"},
                                              {"lc_ctype", "C"},
                                              {"max_identifier_length", "63"},

@@ -43,6 +43,7 @@ Result<Constant> read_number(std::string_view text) {
 Result<Constant> read_time(std::string_view text, Kind kind, absl::TimeZone zone) {
   const ReadOptions options{.timezone = kind == Kind::time ? zone : absl::UTCTimeZone()};
   std::string_view written = trimmed(text);
+  if (written == "epoch") return Constant{{kind}, 0};
   if (kind == Kind::local_time)
     written.remove_suffix(find_time_parts(written, options).value_or(TimeParts()).offset.size());
   const auto parse = kind == Kind::date ? parse_written_date : parse_timestamp;
