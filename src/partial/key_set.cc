@@ -3,6 +3,7 @@
 #include <absl/container/fixed_array.h>
 
 #include <algorithm>
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <ranges>
 
 #include "partial/copy_text.h"
@@ -92,8 +93,9 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   };
   const std::size_t passed = tally.keys.visit([&, bytes = tally.key_bytes.data()](auto key) {
     if (integer_) return sift(key);
-    return sift(
-        [=](std::uint32_t row) { return quick_hash({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)}); });
+    return sift([=](std::uint32_t row) {
+      return quick_hash({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)});
+    });
   });
   return find_among(tally, {likely.get(), passed});
 }
@@ -114,7 +116,7 @@ void KeySet::sort(std::span<std::uint32_t> numbers) const {
   absl::FixedArray<std::pair<std::int64_t, std::uint32_t>, 32> items(numbers.size());
   std::ranges::transform(numbers, items.begin(),
                          [&](std::uint32_t number) { return std::pair(word_of(number), number); });
-  std::ranges::sort(items, [this](const auto& a, const auto& b) {
+  boost::sort::pdqsort_branchless(items.begin(), items.end(), [this](const auto& a, const auto& b) {
     return a.first != b.first ? a.first < b.first : less(a.second, b.second);
   });
   std::ranges::copy(items | std::views::values, numbers.begin());
@@ -130,7 +132,8 @@ bool KeySet::operator==(const KeySet& other) const {
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const {
   if (integer_) return out.tally(header, columns, size(), [this](std::size_t row) { return integers_.key(row); }, {});
-  out.tally(header, columns, size(), [this](std::size_t row) { return strings_.end(row); }, strings_.bytes());
+  out.tally(
+      header, columns, size(), [this](std::size_t row) { return strings_.end(row); }, strings_.bytes());
 }
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns,

@@ -58,6 +58,27 @@ Result<Disclosure> RunningPartial::disclose(Declared declared, std::uint32_t sou
   return std::move(others).disclose(sources, budget, {}, {}, declared);
 }
 
+Result<Partial> RunningPartial::ranked(std::span<const abi::TallyHeader> headers, bool is_alone,
+                                       const abi::Budget& budget) const {
+  Bytes bytes;
+  TallyWriter out(tallies_.size(), {&bytes});
+  for (std::size_t at = 0; at < tallies_.size(); ++at) {
+    const RunningTally& tally = tallies_[at];
+    const abi::TallyHeader& header = headers[at];
+    const bool decides =
+        header.ranking == abi::Ranking::local || (header.ranking == abi::Ranking::spanning && is_alone);
+    Bytes own;
+    TallyWriter alone(1, {&own});
+    decides ? tally.write(alone, tally.best(header.keep)) : tally.write(alone);
+    abi::TallyView view = TH_TRY(read_tallies(own))[0];
+    view.header = header;
+    decides ? write_rows(out, view, best_rows(view, header.keep)) : write_all(out, view);
+  }
+  Partial partial;
+  TH_TRY(partial.add(std::move(bytes), budget));
+  return partial;
+}
+
 Result<Partial> RunningPartial::window(std::size_t number) const {
   Bytes bytes;
   TallyWriter out(tallies_.size(), {&bytes});

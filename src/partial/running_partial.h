@@ -22,6 +22,9 @@ class RunningPartial {
   std::uint64_t size_bytes() const;
 
   Result<Disclosure> disclose(Declared declared, std::uint32_t sources, const abi::Budget& budget) const;
+  // That of its only window, under a header for each tally. Of a local top it may leave out the losers, and of a
+  // spanning one too if the host is alone.
+  Result<Partial> ranked(std::span<const abi::TallyHeader> headers, bool is_alone, const abi::Budget& budget) const;
   // The counted partial of one window.
   Result<Partial> window(std::size_t number) const;
 

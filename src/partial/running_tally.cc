@@ -163,6 +163,23 @@ RunningTally::Rows RunningTally::find(const abi::TallyView& keys) const {
   return rows;
 }
 
+// The base remembers more of its best than are wanted, since some of those come to be hidden.
+RunningTally::Rows RunningTally::best(std::size_t count) const {
+  const abi::TallyView& base = (*this)[kBase];
+  const std::size_t listed = std::bit_ceil(2 * count);
+  TallyRows rows = *std::static_pointer_cast<const TallyRows>(derived_from_base(
+      "best " + std::to_string(listed), [&] { return std::make_shared<const TallyRows>(best_rows(base, listed)); }));
+  const auto drop_hidden = [&] { std::erase_if(rows, [this](std::uint32_t row) { return is_hidden(row); }); };
+  drop_hidden();
+  if (rows.size() < count && listed < base.size()) {
+    TH_PROBE("running_tally.ranked_anew");
+    rows = best_rows(base, count + hidden_.size());
+    drop_hidden();
+  }
+  rows.resize(std::min(rows.size(), count));
+  return {std::move(rows), best_rows((*this)[kPatch], count)};
+}
+
 void RunningTally::write(TallyWriter& out) const { write_spliced(out, (*this)[kBase], hidden_, (*this)[kPatch]); }
 
 void RunningTally::write(TallyWriter& out, const Rows& rows) const {

@@ -38,6 +38,8 @@ class RunningTally {
 
   // The keys are of its kind.
   Rows find(const abi::TallyView& keys) const;
+  // Of each layer, the `count` rows that rank highest by the first column.
+  Rows best(std::size_t count) const;
   void write(TallyWriter& out) const;
   void write(TallyWriter& out, const Rows& rows) const;
   // A partial of all its rows, with the columns that count.

@@ -85,6 +85,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   // For a simple order that suits a RunningOrder.
   void start_running() {
     ranks_ = std::exchange(part_.job.ranks, {});
+    part_.may_run_on = false;
     windows_.emplace_back(1);
     part_.job.budget = budget_on_host(budget_);
     follow_anew();
@@ -233,12 +234,12 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     return setup;
   }
 
-  // A small tally may have stored sums.
   void sum_or_scan(std::size_t window) {
     OrderRun::Setup setup = order_of(window);
     Fn<void(Outcome)> done = std::bind_front(&Run::on_outcome, shared_from_this(), window);
-    if (ranks_) return scan(window, std::move(done));
+    if (ranks_ && !setup.has_large_sums) return scan(window, std::move(done));
     done = owner_.comparison_.watch(setup, std::move(done));
+    if (ranks_) setup.job.ranks = *ranks_;
     auto scans = [self = shared_from_this(), window](const OrderRun::Setup& /*setup*/, Fn<void(Outcome)> then) {
       self->scan(window, std::move(then));
     };
@@ -477,6 +478,7 @@ void CompositeRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> don
   if (is_composite(setup.job)) return std::make_shared<Run>(*this, std::move(setup), std::move(done))->start();
   done = comparison_.watch(setup, std::move(done));
   if (setup.plain) return runner_.scan(std::move(setup), std::move(done));
+  setup.may_run_on = running::RunningOrder::suits(env_.limits, setup);
   runner_.sums().run(std::move(setup), std::move(done), std::bind_front(&CompositeRunner::run_without_sums, this));
 }
 

@@ -137,6 +137,41 @@ TEST(CompositeRun, ASimpleOrderThatIsTooCostlyForSumsKeepsARunningTallyWithinIts
   EXPECT_GT(probe_counter("running.moved"), moves_before + 100);
 }
 
+TEST(CompositeRun, ARunningTallyStartsFromLargeSums) {
+  const std::vector<abi::Route>& routes = program()->manifest().routes;
+  for (const char* const path : {"/sums", "/uneven"}) {
+    Host host(1);
+    host.world().limits().block_rows = 256;
+    host.world().limits().memory_table_rows = 16;
+    for (int row = 0; row < 6000; ++row) {
+      host.insert(0);
+      if (row % 64 == 0) host.merge_blocks();
+    }
+    const auto job_from = [&](int from) {
+      return Host::job_for(std::ranges::find(routes, path, &abi::Route::path) - routes.begin(),
+                           fmt::format(R"("k":3,"from":{})", from));
+    };
+    sums::TestMenu menu(host.env(), program());
+    Composites composites{host};
+    composites.simple.sums().attach(menu.demand(), [&menu] { return menu.menu(); });
+    const Versions versions = host.versions();
+    menu.list(job_from(0), versions, /*watches=*/false);
+    for (std::uint32_t partition = 0; partition < versions.size(); ++partition)
+      menu.keep(composites.simple.sums().shelf(), PartitionId(partition), *versions[partition]->find(kTable));
+
+    const std::uint64_t moves = probe_counter("running.moved");
+    for (int from = 700; from < 706; ++from) {
+      const std::uint64_t reads = probe_counter("sums.large_read");
+      const Job job = job_from(from);
+      EXPECT_EQ(composites.answer(job, host.versions(), false).partial,
+                composites.answer(job, host.versions(), true).partial);
+      EXPECT_EQ(probe_counter("sums.large_read") > reads, from == 700);
+      host.insert(0);
+    }
+    EXPECT_EQ(probe_counter("running.moved"), moves + 5);
+  }
+}
+
 TEST(CompositeRun, WindowsThatAreJoinedEarlyGiveTheSameAnswer) {
   const auto before = probe_counts()["windows.joined_early"];
   for (std::uint64_t seed = 0; seed < 32; ++seed) {

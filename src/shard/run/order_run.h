@@ -45,8 +45,10 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     Served served = Served::failed;                      // Why it reads all its rows, if it does.
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
     bool counted = false;                                // Its partial is one for a RunningPartial.
-    std::size_t most_keys = SIZE_MAX;                    // See Adder.
-    std::vector<std::uint64_t> spent_us;                 // By shard, in earlier starts.
+    bool may_run_on = false;  // A running tally would suit it. Sums then pass it on if they are large, and say so:
+    bool has_large_sums = false;
+    std::size_t most_keys = SIZE_MAX;     // See Adder.
+    std::vector<std::uint64_t> spent_us;  // By shard, in earlier starts.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
     Scheduler::Turn turn() const { return {order, deadline}; }

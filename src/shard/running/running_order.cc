@@ -222,20 +222,10 @@ OrderRun::Outcome RunningOrder::outcome(Duration worked) const {
 }
 
 Result<Partial> RunningOrder::ranked(std::span<const abi::Rank> ranks, const abi::Budget& budget) const {
-  const Disclosure counted = TH_TRY(TH_TRY(kept_->partial.window(0)).disclose(kUndisclosed, asked_.job.budget));
-  const std::span<const abi::TallyLayout> layouts = stage().tallies;
-  Bytes bytes;
-  TallyWriter out(layouts.size(), {&bytes});
-  for (std::size_t at = 0; at < layouts.size(); ++at) {
-    abi::TallyView tally = counted.kept->listed()->views()[at];
-    tally.header = header_of(layouts[at], rank_at(ranks, at));
-    tally.columns.resize(layouts[at].columns.size());
-    tally.header.ranking == abi::Ranking::local ? write_rows(out, tally, best_rows(tally, tally.header.keep))
-                                                : write_all(out, tally);
-  }
-  Partial partial;
-  TH_TRY(partial.add(std::move(bytes), budget));
-  return partial;
+  std::vector<abi::TallyHeader> headers;
+  for (const abi::TallyLayout& layout : stage().tallies)
+    headers.push_back(header_of(layout, rank_at(ranks, headers.size())));
+  return kept_->partial.ranked(headers, /*is_alone=*/asked_.shards.size() == asked_.job.partitions, budget);
 }
 
 }  // namespace th::running

@@ -75,7 +75,7 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   std::vector<Recipe> lacked;
   for (auto series = made.begin(); const Recipe& recipe : recipes) {
     if (lacked.size() == most) break;
-    if (recipe.family->is_coarse && !entry.takes_coarse()) continue;
+    if (recipe.skips_blocks() && !entry.takes_coarse()) continue;
     // A top's record would cost more than the rows.
     if (entry.in_memory && recipe.layout != nullptr &&
         entry.block->summary().rows < recipe.layout->cells() / kCellsForARow)
@@ -97,7 +97,7 @@ std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> r
   // Once their stretches have them, the blocks of a family that has become coarse do without.
   std::vector<std::uint64_t> fine;
   for (const Recipe& recipe : recipes) {
-    if (!recipe.family->is_coarse) fine.push_back(recipe.id);
+    if (!recipe.skips_blocks()) fine.push_back(recipe.id);
   }
   absl::flat_hash_set<std::uint64_t> only_fine;
   for (const Entry& entry : finally&& fine.size() < recipes.size() ? entries() : entries().first(0)) {

@@ -38,10 +38,12 @@ struct Recipe {
   const Job& job() const { return family->item->job; }
   const Digest& function() const { return family->item->key.function; }
   const abi::Stage& stage() const { return family->program->manifest().stages[job().stage]; }
+  bool skips_blocks() const { return is_large || family->is_coarse; }
 
   std::uint64_t id = 0;
   const Family* family = nullptr;
   const TopLayout* layout = nullptr;
+  bool is_large = false;  // Some stretch has a large series of it, so all get one, and their blocks are not tried.
 };
 
 }  // namespace th::sums

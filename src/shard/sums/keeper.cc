@@ -167,7 +167,8 @@ void Keeper::tick() {
 
 void Keeper::compose() {
   if (composing_) return;
-  auto families = std::make_shared<Families>(Families::of(*menus_.menu(), *cluster_.catalog(), artifacts_));
+  auto families =
+      std::make_shared<Families>(Families::of(*menus_.menu(), *cluster_.catalog(), artifacts_, env_.limits));
   // A step would take the stored sums of the missing families for leftovers.
   if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.sums_patience) return;
   composing_ = true;

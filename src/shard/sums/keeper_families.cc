@@ -4,7 +4,7 @@
 
 namespace th::sums {
 
-Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts) {
+Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts, const Limits& limits) {
   Families all{menu.edition()};
   for (const Menu::Item& item : menu.items()) {
     const Job& job = item->job;
@@ -14,7 +14,7 @@ Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts&
       all.awaits_loading |= is_live(catalog, job.native) && !artifacts.failure(job.native);
     } else if (!item->has_tops() || menu.watched_by(item->key.function)) {
       std::vector<Family>& families = all.tables[item->table()].families;
-      families.push_back({item, std::move(program), menu.layouts_of(item->key), menu.is_coarse(item->key)});
+      families.push_back({item, std::move(program), menu.layouts_of(item->key), menu.is_coarse(item->key, limits)});
     }
   }
   return all;

@@ -17,7 +17,7 @@ struct Families {
   };
 
   // On the loop.
-  static Families of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts);
+  static Families of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts, const Limits& limits);
   // Then on a worker, as it runs guests. It leaves out any whose job does not have its key, since the sums are looked
   // up by that alone.
   void verify();

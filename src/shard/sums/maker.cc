@@ -277,8 +277,10 @@ Result<Made> make_above(const Limits& limits, const Above& node, std::span<const
     const Series* const old = replaced_series(node, recipe);
     if (old != nullptr && fetched.insert(old->file.get()).second) old->file->read_ahead();
     const bool may_be_large = node.layout != nullptr && LargeSums::suits(recipe.stage(), recipe.layout);
-    Result<std::uint8_t> added =
-        add_up(node, recipe, may_be_large ? most_cells(limits, recipe) : Cells::kMostStored, files, made.writer());
+    Result<std::uint8_t> added = fail(Code::budget, "keys", "the tallies are too large");
+    if (!recipe.is_large)
+      added =
+          add_up(node, recipe, may_be_large ? most_cells(limits, recipe) : Cells::kMostStored, files, made.writer());
     if (may_be_large && !added && is_lasting(added.error())) {
       if (std::exchange(has_read_rows, true)) continue;
       added = add_large(limits, node, recipe, made.writer());

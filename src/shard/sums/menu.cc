@@ -11,6 +11,11 @@ namespace th::sums {
 namespace {
 
 constexpr Duration kTimeForADigest = 1s;
+// The items of a table that are not coarse. Those of the ledger take about as much disk as its blocks. The edges of
+// smaller blocks are short anyway, so fewer are needed then.
+constexpr std::size_t kFineItems = 96;
+constexpr std::size_t kLeastFineItems = 8;
+constexpr std::size_t kBlockRowsForAFineItem = 1024;
 
 Result<Digest> function_of(const Program& program, const Job& job, Duration time_left) {
   Bytes name = encode(TH_TRY(program.row_digest(job.stage, job.args, {job.budget, time_left})));
@@ -81,8 +86,9 @@ Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watc
     : items_(std::move(items)), watched_(std::move(watched)) {
   std::map<TableId, std::size_t> counts;
   for (const Item& item : items_) {
-    if (++counts[item->table()] > kFineItems) coarse_.insert(item->key);
+    places_.emplace(item->key, counts[item->table()]++);
     by_key_.emplace(item->key, item);
+    functions_.insert(item->key.function);
     hashes_.push_back(checksum(encode(*item)));
   }
   for (const Keys& keys : watched_) {
@@ -90,6 +96,12 @@ Menu::Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watc
     hashes_.push_back(checksum(encode(*keys)));
   }
   edition_ = {number, hashes_.empty() ? 0 : checksum(encode(hashes_))};
+}
+
+bool Menu::is_coarse(const SumsKey& key, const Limits& limits) const {
+  const auto found = places_.find(key);
+  return found != places_.end() &&
+         found->second >= std::clamp(limits.block_rows / kBlockRowsForAFineItem, kLeastFineItems, kFineItems);
 }
 
 Menu::Keys Menu::watched_by(const Digest& function) const {

@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/limits.h"
 #include "catalog/catalog.h"
 #include "rows/column/packed.h"
 #include "rows/column/shape.h"
@@ -17,9 +18,6 @@ namespace th::sums {
 
 // A tally of which the reducer wants no more keys than this is a *top*. Any other is whole.
 inline constexpr std::uint32_t kLongestTop = 1024;
-
-// The items of a table that are not coarse. Those of the ledger take about as much disk as its blocks.
-inline constexpr std::size_t kFineItems = 96;
 
 // Names all that decides what a table's rows add up to. It is the same on every node, and through a deploy that leaves
 // the function as it was.
@@ -100,7 +98,8 @@ class Menu {
   const std::vector<std::uint64_t>& hashes() const { return hashes_; }
   // Whether it is late among its table's items. It then has a record for each block in the stretches, and none in their
   // blocks or the crown: a twelfth of the size, for edges that are 16 to 64 times as long.
-  bool is_coarse(const SumsKey& key) const { return coarse_.contains(key); }
+  bool is_coarse(const SumsKey& key, const Limits& limits) const;
+  bool has_function(const Digest& function) const { return functions_.contains(function); }
   // Both are null if it is not on the menu.
   Item find(const SumsKey& key) const;
   Keys watched_by(const Digest& function) const;
@@ -115,7 +114,8 @@ class Menu {
   std::vector<Keys> watched_;
   std::vector<std::uint64_t> hashes_;
   absl::flat_hash_map<SumsKey, Item> by_key_;
-  absl::flat_hash_set<SumsKey> coarse_;
+  absl::flat_hash_map<SumsKey, std::size_t> places_;  // Among the items of its table.
+  absl::flat_hash_set<Digest> functions_;
   absl::flat_hash_map<Digest, std::pair<Keys, std::map<Digest, Layouts>>> by_function_;
 };
 

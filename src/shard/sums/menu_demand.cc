@@ -43,6 +43,12 @@ void Demand::count(const Job& job, const Subject& subject, std::span<const rows:
     make_room();
     Counted& counted = counts_[subject.key];
     ++counted.orders;
+    // The functions on the menu pool what they have asked with one set of filters, as one pass makes all their sums.
+    if (!subject.filters.empty() && menu_->has_function(subject.key.function)) {
+      Counted& pooled = counts_[{.filters = subject.key.filters}];
+      counted.orders = ++pooled.orders;
+      counted.unmet_worth = std::exchange(pooled.unmet_worth, pooled.unmet_worth + worth);
+    }
     return count_unmet(counted, job, subject, worth);
   }
   if (lacked && lacked_.insert(subject.key).second && lacked_.size() == 1) env_.loop.post(hear_lacked_);

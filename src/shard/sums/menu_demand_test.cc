@@ -30,9 +30,10 @@ class Demanding : public testing::Test {
 
   static Subject subject(int filter, Range window) { return {.key = {{}, sha256(encode(filter))}, .window = window}; }
 
-  void ask(int filter, Range window, bool lacked = true) {
-    demand.count(job, subject(filter, window), std::array{&std::as_const(table_)}, lacked);
+  void ask(const Subject& asked, bool lacked = true) {
+    demand.count(job, asked, std::array{&std::as_const(table_)}, lacked);
   }
+  void ask(int filter, Range window, bool lacked = true) { ask(subject(filter, window), lacked); }
 
   void list(int filter) {
     const auto item = std::make_shared<const MenuItem>(item_for(job, subject(filter, kYear)));
@@ -62,6 +63,20 @@ TEST_F(Demanding, AShortWindowIsWantedOnceItsScansAddUp) {
   EXPECT_THAT(demand.take_uses(true), IsEmpty());
   for (int times = 0; times < 50; ++times) ask(1, kDay);
   EXPECT_THAT(demand.take_uses(true), SizeIs(1));
+}
+
+TEST_F(Demanding, ListedFunctionsPoolWhatTheyAskWithOneFilter) {
+  const auto of = [](int function, int filter) {
+    return Subject{{sha256(encode(function)), sha256(encode(filter))}, {{ColumnId(1)}}, kYear};
+  };
+  std::vector<Menu::Item> items;
+  for (const int function : {1, 2}) items.push_back(std::make_shared<const MenuItem>(item_for(job, of(function, 0))));
+  demand.set_menu(std::make_shared<const Menu>(1, items, std::vector<Menu::Keys>()));
+  ask(of(1, 7));
+  ask(of(3, 7));
+  EXPECT_THAT(demand.take_uses(true), IsEmpty());
+  ask(of(2, 7));
+  EXPECT_THAT(demand.take_uses(true), testing::ElementsAre(testing::Field(&Use::key, of(2, 7).key)));
 }
 
 TEST_F(Demanding, AFloodOfNewThresholdsWantsNothingAndHidesNoReport) {

@@ -10,6 +10,7 @@ namespace {
 
 // Functions that share this many sets of filters are *kin*: those are probably asked from one form.
 constexpr int kSharedByKin = 2;
+constexpr std::size_t kNotGuessedOneIn = 8;  // Of the menu.
 constexpr double kWorthToDisplace = 2;
 constexpr Duration kHalfLifeWhileIdle = 1min;
 
@@ -99,7 +100,7 @@ void MenuPlanner::share_with_kin(const MenuItem& item, Instant now) {
 
 void MenuPlanner::guess(const MenuItem& function, const MenuItem& filters, Instant now) {
   const SumsKey key{function.key.function, filters.key.filters};
-  if (seats_.contains(key) || seats_.size() >= bounds_.items / 2) return;
+  if (seats_.contains(key) || seats_.size() >= bounds_.items - bounds_.items / kNotGuessedOneIn) return;
   TH_PROBE("menu.listed_for_kin");
   MenuItem item{key, function.job, std::min(function.asked, filters.asked)};
   item.job.inputs[0].filters = filters.job.inputs[0].filters;

@@ -17,7 +17,8 @@ Result<bool> PassingBlocks::make_next(const Limits& limits, Above& stretch, std:
   stretch.passing.clear();
   for (const std::uint64_t name : members) stretch.passing.push_back(&nodes_.try_emplace(name, name).first->second);
   std::vector<Recipe> open;
-  std::ranges::copy_if(recipes, std::back_inserter(open), [](const Recipe& each) { return each.family->is_coarse; });
+  std::ranges::copy_if(recipes, std::back_inserter(open),
+                       [](const Recipe& each) { return each.family->is_coarse && !each.is_large; });
   for (std::size_t at = 0; at < members.size(); ++at) {
     std::vector<Recipe> lacked;
     // A block on which a family has failed leaves its stretch without usual sums.

@@ -191,10 +191,15 @@ Result<PeakCells> Reading::settle_peaks() {
   return std::move(search).finish();
 }
 
+// A running tally keeps all keys, whatever ranks have chosen its family.
+std::span<const abi::Rank> Reading::ranks() const {
+  return setup_.has_large_sums ? std::span<const abi::Rank>() : setup_.job.ranks;
+}
+
 Result<Bytes> Reading::large_partial() {
   TH_TRY(large_->add_counted(TH_TRY(cells_.partial(sums_, {}, {}, /*counted=*/true)), 1));
   TH_TRY(large_->add_counted(TH_TRY(cells_.partial(removed_, {}, {}, /*counted=*/true)), -1));
-  return large_->partial(setup_.job.ranks, setup_.counted);
+  return large_->partial(ranks(), setup_.counted);
 }
 
 Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
@@ -217,7 +222,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
                                .read_rows = read_rows});
     outcome.cached_rows += matched - std::min(matched, read_rows);
   }
-  Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, job.ranks, setup_.counted));
+  Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, ranks(), setup_.counted));
   if (tops_) {
     const auto table_of = [this](std::size_t shard) { return tables_[shard]; };
     outcome.disclosure =

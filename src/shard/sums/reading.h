@@ -51,6 +51,7 @@ class Reading final : RowSource, EmitSink {
   Result<> read_open_buckets();
   Result<> run_function();
   Result<PeakCells> settle_peaks();
+  std::span<const abi::Rank> ranks() const;
   Result<Bytes> large_partial();
   Result<OrderRun::Outcome> conclude(const PeakCells& peaks);
   void charge(std::size_t shard);

@@ -153,12 +153,17 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   Reading reading(env_, setup, subject, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
   // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.
-  const bool lacks = cost.unmade_rows > env_.limits.block_rows / 16 &&
-                     (!menu->is_coarse(subject.key) || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
+  const bool lacks =
+      cost.unmade_rows > env_.limits.block_rows / 16 &&
+      (!menu->is_coarse(subject.key, env_.limits) || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
   count(lacks);
   if (lacks && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
       env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor) {
     return Again::after_the_making;
+  }
+  if (reading.is_large() && setup.may_run_on) {
+    pending.setup.has_large_sums = true;
+    return Served::too_costly;
   }
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
@@ -176,7 +181,7 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
     return pending->done(std::move(*outcome));
   }
   if (const auto* reason = std::get_if<Served>(&verdict)) {
-    scans_.Increment();
+    if (!pending->setup.has_large_sums) scans_.Increment();
     pending->setup.served = *reason;
     return pending->fallback(std::move(pending->setup), std::move(pending->done));
   }

@@ -147,6 +147,14 @@ std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
   }
   std::ranges::sort(recipes, {}, &Recipe::id);
   recipes.erase(std::ranges::unique(recipes, {}, &Recipe::id).begin(), recipes.end());
+  for (Recipe& recipe : recipes) {
+    const auto has_large = [&](const auto& stretch) {
+      const Series* const series = stretch.second->find(recipe.id);
+      return series != nullptr && series->place.is_large;
+    };
+    recipe.is_large =
+        LargeSums::suits(recipe.stage(), recipe.layout) && std::ranges::any_of(known->at(Level::stretch), has_large);
+  }
   return recipes;
 }
 
@@ -162,7 +170,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
                                       static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));
   for (const Recipe& recipe : recipes)
-    state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id + (recipe.family->is_coarse ? 1 : 0)));
+    state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id + (recipe.skips_blocks() ? 1 : 0)));
   for (const auto& block : delta->removed()) {
     if (Agenda::is_summed(*block, env_.limits.block_rows))
       state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
