@@ -62,6 +62,7 @@ Result<Partial> RunningPartial::ranked(std::span<const abi::TallyHeader> headers
                                        const abi::Budget& budget) const {
   Bytes bytes;
   TallyWriter out(tallies_.size(), {&bytes});
+  Footprint left_out;  // The caps hold for all keys of a spanning top.
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
     const RunningTally& tally = tallies_[at];
     const abi::TallyHeader& header = headers[at];
@@ -73,7 +74,13 @@ Result<Partial> RunningPartial::ranked(std::span<const abi::TallyHeader> headers
     abi::TallyView view = TH_TRY(read_tallies(own))[0];
     view.header = header;
     decides ? write_rows(out, view, best_rows(view, header.keep)) : write_all(out, view);
+    if (!decides || header.ranking == abi::Ranking::local) continue;
+    left_out.keys += tally.size() - std::min<std::size_t>(tally.size(), header.keep);
+    for (const RunningTally::Layer layer : RunningTally::kLayers)
+      left_out.bytes += Footprint::of({&tally[layer], 1}).bytes;
   }
+  const Footprint written = Footprint::of(TH_TRY(read_tallies(bytes)));
+  TH_TRY((Footprint{written.keys + left_out.keys, written.bytes + left_out.bytes}.check(budget)));
   Partial partial;
   TH_TRY(partial.add(std::move(bytes), budget));
   return partial;
