@@ -96,6 +96,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [export.md](export.md) | getting a table out | Current |
 | [sql.md](sql.md) | asking in SQL without a compiler or a second engine | Current, but for [quotients](exact-quotients.md) and [the plan](relational-tree.md) |
 | [relational-tree.md](relational-tree.md) | joins, windows and rows above the stages | Current |
+| [postgres-protocol.md](postgres-protocol.md) | serving PostgreSQL's clients through the path of a call | Current |
 | [sql-functions.md](sql-functions.md) | zones, strings, wide numbers, percentiles and distinct counts | Current |
 | [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |

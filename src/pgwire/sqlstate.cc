@@ -61,6 +61,7 @@ constexpr auto kStates = std::to_array<State>({
     {"bad_sql", "42702", "fits several columns"},
     {"bad_sql", "42P01", "no table in FROM"},
     {"bad_sql", "42712", "two tables in FROM"},
+    {"bad_sql", "42704", "there is no setting"},
     {"bad_sql", "42803", "must be in GROUP BY"},
     {"bad_sql", "42803", "the aggregate "},
     {"bad_sql", "42P20", "the window function "},

@@ -1,4 +1,4 @@
-"""What Grafana and Metabase send must give PostgreSQL's rows, in UTC and in another zone."""
+"""What Grafana, Metabase and Superset send must give PostgreSQL's rows, in UTC and in another zone."""
 
 import contextlib
 from decimal import Decimal

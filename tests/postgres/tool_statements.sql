@@ -1,4 +1,4 @@
--- Statements of the kinds that Grafana's and Metabase's data sources for PostgreSQL send. One ends at a blank line.
+-- Statements of the kinds that Grafana, Metabase and Superset send to PostgreSQL. One ends at a blank line.
 -- The test spells out the condition that a schema is on the search path.
 -- Grafana: the check of a data source, and the editor's lists
 SELECT current_setting('server_version_num')::int/100 as version
@@ -105,3 +105,10 @@ SELECT "source"."day", SUM(COUNT(*)) OVER (ORDER BY "source"."day" ASC ROWS UNBO
 FROM (SELECT CAST("ts" AS date) AS "day" FROM "public"."payments") AS "source" GROUP BY "source"."day" ORDER BY "source"."day" ASC
 
 SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY "qty") AS "median", STDDEV_POP("qty") = 0 AS "stddev" FROM "public"."payments" WHERE "id" < 3
+
+-- Superset: a chart of the top series over time
+SELECT DATE_TRUNC('day', ts) AS ts, merchant AS merchant, sum(amount) AS "SUM(amount)"
+FROM public.payments JOIN (SELECT merchant AS merchant__, sum(amount) AS mme_inner__ FROM public.payments
+  WHERE ts >= TO_TIMESTAMP('2026-03-01 01:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US') GROUP BY merchant ORDER BY mme_inner__ DESC LIMIT 5) AS series_limit
+ON merchant = merchant__ WHERE ts >= TO_TIMESTAMP('2026-03-01 01:00:00.000000', 'YYYY-MM-DD HH24:MI:SS.US') AND ts < TO_DATE('2026-07-02', 'YYYY-MM-DD')
+GROUP BY DATE_TRUNC('day', ts), merchant ORDER BY "SUM(amount)" DESC LIMIT 10000

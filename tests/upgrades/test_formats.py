@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from format_fixtures import FILE, FIXTURES, ask
-from harness import RISK_SERVICE, eventually, tallyhost
+from harness import RISK_SERVICE, Cluster, eventually, tallyhost
+from pg_wire import Wire
 from traffic import ALL_TIME, activity_row
 
 
@@ -68,6 +69,12 @@ def assert_loads_go_on(cluster, token):
         assert "1 inserted, 2 already there" in done.stdout
 
 
+def assert_sessions_wait_for_their_level(cluster: Cluster, token: str) -> None:
+    level = cluster.retrying("GET", "/v1/cluster", token=token).ok()["level"]
+    with Wire(cluster.pg_url()) as wire:
+        assert wire.log_in("admin", token) == (("Z", b"I") if level >= 3 else ("E", "57P03"))
+
+
 def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
     cluster = start_cluster(nodes=1)
     cluster.stop(1)
@@ -79,8 +86,10 @@ def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
     assert_recorded(cluster, recorded)
     rebuild(cluster, token)
     eventually(lambda: cluster.request("GET", "/readyz").status == 200, "the node to be ready")
+    assert_sessions_wait_for_their_level(cluster, token)
     tallyhost("upgrade", "finish", *access_to(cluster, token))
     assert_goes_on(cluster, recorded)
+    assert_sessions_wait_for_their_level(cluster, token)
     assert "damaged" not in cluster.log(1)
 
 
