@@ -13,13 +13,7 @@ class Balance : public testing::Test {
   void SetUp() override {
     bed.zones = 3;
     ASSERT_TRUE(bed.start(kNodes, kPartitions));
-    for (std::uint32_t id = 1; id <= kNodes; ++id) watch(id);
     work();
-  }
-
-  void watch(std::uint32_t id) {
-    busy_[id] = {};
-    bed.cluster(id).meter().watch([this, id] { return busy_[id]; });
   }
 
   std::size_t partitions_led_by(std::uint32_t node) {
@@ -39,6 +33,7 @@ class Balance : public testing::Test {
   TestBed bed;
   std::uint64_t hotness = 8;
   std::uint32_t slow_machine = 0;
+  bool is_steady = true;
 
  private:
   void work() {
@@ -47,13 +42,10 @@ class Balance : public testing::Test {
       if (leader == 0) continue;
       const std::uint64_t rows = group_of(id) == kHot ? 1000 * hotness : 1000;
       const Duration took(15 * rows * (leader == slow_machine ? 3 : 1));
-      bed.cluster(leader).meter().record(id, rows, took.count());
-      busy_[leader] += took;
+      bed.cluster(leader).meter().record(id, rows, took.count(), is_steady);
     }
     bed.world.after(200ms, [this] { work(); });
   }
-
-  std::map<std::uint32_t, Duration> busy_;
 };
 
 TEST_F(Balance, AFirstMoveIsDroppedIfItsLeadersStayCold) {
@@ -85,13 +77,21 @@ TEST_F(Balance, ASlowMachineLeadsLess) {
   EXPECT_EQ(partitions_led_by(slow_machine), 1);
 }
 
+TEST_F(Balance, LearnsNothingFromExpensiveOrFailedCalls) {
+  is_steady = false;
+  slow_machine = 7;
+  const auto before = bed.catalog().placement;
+  bed.world.run_for(1min);
+  EXPECT_EQ(bed.catalog().placement, before);
+  EXPECT_GT(bed.cluster(bed.leader_of(kHot)).meter().run_us(PartitionId(0)), 0);
+}
+
 TEST_F(Balance, SurvivesTheLossOfTheNodeThatMadeIt) {
   const std::uint32_t governor = bed.leader_of(kCatalogGroup);
   ASSERT_TRUE(bed.world.run_until([&, version = bed.catalog().version] { return bed.catalog().version > version; }));
   bed.host(governor).power_loss();
   bed.world.run_for(3s);
   bed.boot(governor);
-  watch(governor);
   bed.world.run_for(60s);
   ASSERT_TRUE(bed.settle());
   EXPECT_EQ(partitions_led_by(bed.leader_of(kHot)), 1);

@@ -14,10 +14,9 @@ class LoadMeter {
 
   // `busy` gives the time for which the scan workers have had work, summed over them.
   void watch(Fn<Duration()> busy) { scan_busy_ = std::move(busy); }
-  // The part of it that no call has caused. It stays with the replicas, whoever leads them, so samples leave it out.
-  void watch_upkeep(Fn<Duration()> upkeep) { upkeep_ = std::move(upkeep); }
-  // A function ran over the partition.
-  void record(PartitionId partition, std::uint64_t rows, std::uint64_t run_us);
+  // A function ran over the partition. Only work that `is_steady` goes into samples: where an expensive or failed call
+  // spends its time says little of the next.
+  void record(PartitionId partition, std::uint64_t rows, std::uint64_t run_us, bool is_steady);
   // All that was recorded for it.
   std::uint64_t run_us(PartitionId partition) const;
 
@@ -31,12 +30,10 @@ class LoadMeter {
   Env& env_;
   Replicas& replicas_;
   Fn<Duration()> scan_busy_ = [] { return Duration{}; };
-  Fn<Duration()> upkeep_ = [] { return Duration{}; };
-  std::vector<cluster::PartitionSample> partitions_;  // By PartitionId.
-  std::vector<std::uint64_t> taken_run_us_;           // By PartitionId.
+  std::vector<cluster::PartitionSample> partitions_;  // By PartitionId, as is the next.
+  std::vector<std::uint64_t> run_us_;
   Instant taken_at_;
-  Duration rested_;  // These two as of then.
-  Duration scanned_{};
+  Duration rested_;  // As of then.
 };
 
 }  // namespace th

@@ -20,9 +20,11 @@ constexpr double kBeyondWandering = 2.2;
 constexpr double kLeastSlowness = 0.8;
 constexpr double kLeastTellingWork = 0.7;
 constexpr std::size_t kFewestToCompare = 3;  // Of a host's partitions. The median of two is one of them.
-// In a guess, the cost of an empty partition as a share of the mean one's rows. So a host of many small ones is not
-// free.
-constexpr double kGuessedRunCost = 0.25;
+// In a guess, the cost of an empty partition in the mean one's rows. With stored sums a wide call costs the same for
+// any number of rows. Lists, writes and new filters, which go by the rows, were a quarter of a true host's work.
+constexpr double kGuessedRunCost = 3;
+// Of the busy share that a window needs. A loop that is busy with writes does not make a few calls a measurement.
+constexpr double kLeastShareOfCalls = 0.25;
 
 double real(auto count) { return static_cast<double>(count); }
 
@@ -140,7 +142,8 @@ bool LoadModel::blame_lone_partitions(const HostSample& host, double times_expec
 
 bool LoadModel::observe(const Samples& samples, std::size_t partitions, double least_busy) {
   const auto works = [&](const HostSample& host) {
-    return host.scan_us > 0 && share_of(host, host.loop_us + host.scan_us) >= least_busy;
+    return host.scan_us > 0 && share_of(host, host.scan_us) >= kLeastShareOfCalls * least_busy &&
+           share_of(host, host.loop_us + host.scan_us) >= least_busy;
   };
   if (std::ranges::none_of(samples | std::views::values, works)) return false;
 
@@ -202,7 +205,11 @@ Loads LoadModel::loads() const {
 Loads guess_loads(const std::vector<std::uint64_t>& stored_rows) {
   const double mean = real(std::reduce(stored_rows.begin(), stored_rows.end())) / real(stored_rows.size());
   Loads loads;
-  for (const std::uint64_t rows : stored_rows) loads.weights.push_back(real(rows) + kGuessedRunCost * mean);
+  for (const std::uint64_t rows : stored_rows) {
+    // A giant also bounds every scan and every cold start, so it gets more room than its steady cost needs.
+    loads.weights.push_back(real(rows) + std::max(kGuessedRunCost * mean, real(rows)));
+    loads.covered_rows.push_back(real(rows));
+  }
   return loads;
 }
 

@@ -152,7 +152,7 @@ struct HostSample {
   std::int64_t span_us = 0;
   std::uint32_t cores = 0;
   std::int64_t loop_us = 0;  // For which the loop was busy.
-  std::int64_t scan_us = 0;  // For which the scan workers had work of calls, summed over them.
+  std::int64_t scan_us = 0;  // Of the steady calls over the partitions that it leads, summed over the workers.
   std::map<PartitionId, PartitionSample> led;
   std::vector<PartitionId> cold;  // Its replicas, led or followed, whose caches have yet to be filled.
 };

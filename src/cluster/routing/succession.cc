@@ -5,14 +5,10 @@
 
 #include <ranges>
 
-#include "base/codec.h"
-
 namespace th::cluster {
 namespace {
 
-// So many groups of one leader are dealt by lot. In turn, one change would give all later ones other successors.
-constexpr int kManyGroups = 32;
-constexpr unsigned kLots = 65521;
+constexpr int kSweeps = 4;
 
 // Leaders are levelled by their load, so the placement shows who has room: a host that leads few partitions leads heavy
 // ones, or is slow, and one that leads nothing is a standby.
@@ -36,11 +32,19 @@ class Rooms {
     return !leads_few(leader) && stands_by_for_.contains({follower, zone_of(leader)}) ? Room::spoken_for : Room::ample;
   }
 
+  std::string_view zone_of(NodeId id) const { return catalog_.nodes.at(id).profile.zone; }
+  // In thousandths of a host's share. No host has much less than a share, and no partition much less than a mean one.
+  std::int64_t load_of(NodeId id) const {
+    return led_.contains(id) ? std::max<std::int64_t>(1000, 1000 * led_.at(id) * led_.size() / catalog_.partitions) : 0;
+  }
+  std::int64_t weight_of_one(NodeId leader) const {
+    return load_of(leader) / static_cast<std::int64_t>(led_.at(leader));
+  }
+
  private:
   std::span<const std::vector<NodeId>> partitions() const {
     return catalog_.placement | std::views::drop(kFirstPartitionGroup);
   }
-  std::string_view zone_of(NodeId id) const { return catalog_.nodes.at(id).profile.zone; }
   bool leads_few(NodeId id) const { return led_.contains(id) && 2 * led_.at(id) * led_.size() < catalog_.partitions; }
 
   const Catalog& catalog_;
@@ -48,6 +52,35 @@ class Rooms {
   absl::flat_hash_set<NodeId> coordinators_;
   absl::flat_hash_set<std::pair<NodeId, std::string_view>> stands_by_for_;  // With the heavy leader's zone.
 };
+
+// Each leader's partitions are dealt well by themselves, but a follower of several in one zone may have got too many.
+void even_out_zones(const Catalog& catalog, const Rooms& rooms, std::vector<NodeId>& successors) {
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, std::int64_t> from_node;
+  absl::flat_hash_map<std::pair<NodeId, std::string_view>, std::int64_t> from_zone;
+  // Returns its load after the leader's loss, plus that after the zone's.
+  const auto inherit = [&](NodeId heir, NodeId leader, std::int64_t weight) {
+    const std::int64_t legacies =
+        (from_node[{heir, leader}] += weight) + (from_zone[{heir, rooms.zone_of(leader)}] += weight);
+    return 2 * rooms.load_of(heir) + legacies;
+  };
+  for (int sweep = 0; sweep <= kSweeps; ++sweep) {
+    for (std::size_t group = kFirstPartitionGroup; group < successors.size(); ++group) {
+      NodeId& successor = successors[group];
+      if (!successor) continue;
+      const NodeId leader = catalog.placement[group].front();
+      const std::int64_t weight = rooms.weight_of_one(leader);
+      if (sweep > 0) {
+        inherit(successor, leader, -weight);
+        const auto cost = [&](NodeId id) {
+          // Among equals it moves on, which may make room for a chain of such steps.
+          return std::tuple(!catalog.nodes.at(id).up(), rooms.of(id, leader), inherit(id, leader, 0), id == successor);
+        };
+        successor = std::ranges::min(catalog.placement[group] | std::views::drop(1), {}, cost);
+      }
+      inherit(successor, leader, weight);
+    }
+  }
+}
 
 }  // namespace
 
@@ -72,11 +105,6 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
       const int inherited = of_node[{kind, leader, id}];
       const auto room = kind == GroupKind::partition ? rooms.of(id, leader) : Rooms::Room::usual;
       const int in_common = shared.at({kind, leader, id});
-      if (shared.at({kind, leader, leader}) >= kManyGroups) {
-        const int beyond_its_part = std::max(inherited + 1 - in_common / static_cast<int>(placed.size() - 1), 0);
-        const auto lot = static_cast<int>(checksum(encode(std::pair(group, id))) % kLots);
-        return std::tuple(!node.up(), is_unfit, room, beyond_its_part, lot, 0);
-      }
       // A follower that shares few groups with the leader has few chances to get its part.
       return std::tuple(!node.up(), is_unfit, room, inherited, in_common, of_zone[{kind, leader, node.profile.zone}]);
     });
@@ -84,6 +112,7 @@ std::vector<NodeId> plan_successors(const Catalog& catalog) {
     ++of_node[{kind, leader, successor}];
     ++of_zone[{kind, leader, catalog.nodes.at(successor).profile.zone}];
   }
+  even_out_zones(catalog, rooms, successors);
   return successors;
 }
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
 
 #include "catalog/placement.h"
 
@@ -69,15 +68,10 @@ TEST(Succession, AHeavyPartitionFallsToAStandbyAndItsHostInheritsNothing) {
   }
 }
 
-TEST(Succession, AFewMovesAmongManyPartitionsChangeFewSuccessors) {
-  Catalog catalog = in_three_zones(12, 100);
+TEST(Succession, SharesOutAHostOfManyPartitions) {
+  const Catalog catalog = in_three_zones(12, 100);
   for (std::uint32_t host = 1; host <= 12; ++host)
     EXPECT_LE(largest_legacy(catalog, [&](NodeId id) { return id.value == host; }), 40);
-  const std::vector<NodeId> before = plan_successors(catalog);
-  for (std::vector<NodeId>& members : std::span(catalog.placement).subspan(kFirstPartitionGroup, 14))
-    std::swap(members[0], members[1]);
-  const std::vector<NodeId> after = plan_successors(catalog);
-  EXPECT_LE(std::inner_product(before.begin(), before.end(), after.begin(), 0, std::plus(), std::not_equal_to()), 50);
 }
 
 TEST(Succession, PassesOverANodeThatIsAway) {

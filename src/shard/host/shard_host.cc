@@ -72,7 +72,6 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
   meter_.watch([this] { return scheduler_.busy(); });
-  meter_.watch_upkeep([this] { return scheduler_.upkeep(); });
   of_0_8::serve_peers(bus);
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
@@ -194,8 +193,10 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   auto on_outcome =
       [this, deadline, coordinator = accepted.coordinator, report = std::move(report), arrived = accepted.arrived,
        fenced = accepted.wave->fenced, wants_receipt = accepted.job.wants_receipt,
+       is_cheap = Duration(accepted.order.priority->cost_us) <= Scheduler::kLongTask,
        job = accepted.order.targets.keys ? 0 : checksum(accepted.order.job)](OrderRun::Outcome outcome) mutable {
         report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
+        record_load(report, outcome, is_cheap);
         complete(report, std::move(outcome), coordinator, deadline, wants_receipt, job);
         reply(coordinator, std::move(report), deadline);
       };
@@ -212,17 +213,23 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   composites_.run(std::move(setup), std::move(on_outcome));
 }
 
+// `is_cheap` is the door's word, so that all hosts pass over the same calls.
+void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outcome, bool is_cheap) {
+  const bool is_steady =
+      is_cheap && outcome.disclosure && !outcome.dear && outcome.worked <= env_.limits.call_wait_target;
+  for (std::size_t shard = 0; shard < std::min(outcome.details.size(), report.covered.size()); ++shard) {
+    const CoveredDetail& detail = outcome.details[shard];
+    meter_.record(report.covered[shard].partition, detail.rows, detail.run_us, is_steady);
+  }
+}
+
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
                          bool wants_receipt, std::uint64_t job) {
   if (outcome.details.size() != report.covered.size()) {
     report.partial = broken_assertion("a host ran as many partitions as it reports");
     return;
   }
-  for (std::size_t shard = 0; shard < outcome.details.size(); ++shard) {
-    const CoveredDetail& detail = outcome.details[shard];
-    report.rows += detail.rows;
-    meter_.record(report.covered[shard].partition, detail.rows, detail.run_us);
-  }
+  for (const CoveredDetail& detail : outcome.details) report.rows += detail.rows;
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);

@@ -9,7 +9,6 @@ constexpr unsigned kSpareWorkers = 2;  // As many as os/loop/threads.cc adds to 
 // After this many stopped tasks in a row, only one in as many still tries its place. Second starts then cost an eighth.
 constexpr unsigned kUsuallyLong = 8;
 constexpr std::size_t kRememberedQueues = 64;  // Each choice looks at all of them, so idle ones beyond this go.
-constexpr PrincipalId kUpkeepPrincipal{UINT32_MAX};
 
 }  // namespace
 
@@ -152,17 +151,7 @@ void Scheduler::work() {
 void Scheduler::count_busy(Instant now) {
   if (now <= counted_at_) return;
   const auto occupied = static_cast<std::int64_t>(std::min<std::size_t>(width_, running_.size() + queued_));
-  const Duration more = occupied * (now - std::exchange(counted_at_, now));
-  busy_ += more;
-  for (const Running& one : running_) {
-    if (one.queue->principal == kUpkeepPrincipal) upkeep_ += more / std::ssize(running_);
-  }
-}
-
-Duration Scheduler::upkeep() {
-  const std::lock_guard lock(mutex_);
-  count_busy(env_.loop.now());
-  return upkeep_ + (dear_ ? dear_->upkeep() : 0us);
+  busy_ += occupied * (now - std::exchange(counted_at_, now));
 }
 
 Duration Scheduler::busy() {

@@ -62,8 +62,6 @@ class Scheduler {
   unsigned idle_workers() const;
   // For how long there has been work, running or waiting for a core, summed over the pool's width.
   Duration busy();
-  // The part of that which went to the last principal, whose flows are work that no call has caused.
-  Duration upkeep();
 
  private:
   struct Queued {
@@ -114,7 +112,6 @@ class Scheduler {
   std::size_t queued_ = 0;
   unsigned workers_ = 0;
   Duration busy_{};
-  Duration upkeep_{};
   Instant counted_at_;
 };
 

@@ -83,16 +83,12 @@ TEST_F(SchedulerTest, CallsLeaveOtherWorkItsShareAndReportTheirDelay) {
   EXPECT_NEAR(scheduler_.queueing_delay() / 1.0ms, 900, 5);
 }
 
-TEST_F(SchedulerTest, CountsUpkeepApart) {
-  submit(flow_, back, 'a', 10ms);
-  world_.run_for(1s);
-  EXPECT_EQ(scheduler_.upkeep(), 0us);
+TEST_F(SchedulerTest, CountsTheTimeOfAllItsTasks) {
   for (const Scheduler::Place place : {back, dear}) {
-    submit(FlowId(UINT64_MAX), place, 'u', 100ms);
+    submit(flow_, place, 'a', 100ms);
     world_.run_for(1s);
   }
-  EXPECT_NEAR(scheduler_.upkeep() / 1.0ms, 200, 5);
-  EXPECT_NEAR(scheduler_.busy() / 1.0ms, 210, 5);
+  EXPECT_NEAR(scheduler_.busy() / 1.0ms, 200, 5);
 }
 
 TEST_F(SchedulerTest, ADearTaskDoesNotHoldUpTheCheapOnesOfItsFlow) {
