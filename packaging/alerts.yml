@@ -83,6 +83,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The archive has lost a file, or has a gap. Run `tallyhost status`."
+      - alert: TallyhostStandbyBehind
+        expr: max by (job) (tallyhost_standby_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The standby lacks the last {{ $value | humanizeDuration }} of its primary. Run `tallyhost status`."
       - alert: TallyhostSourceBehind
         expr: max by (job, table, source) (tallyhost_source_lag_seconds) > 60
         for: 2m

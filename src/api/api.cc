@@ -7,6 +7,7 @@
 #include "base/contains.h"
 #include "base/log.h"
 #include "base/path.h"
+#include "catalog/standby.h"
 #include "ingest/read/table_reader.h"
 #include "query/query.h"
 
@@ -74,10 +75,27 @@ Result<> check_size(std::uint64_t size_bytes, const Endpoint& endpoint, const Li
 // This comes before the token is looked at, since the backup's principals arrive last.
 Result<> check_open(const Endpoint& endpoint, const Catalog& catalog) {
   if (!catalog.restoring) return {};
-  for (const std::string_view open : {"/v1/restores", "/v1/cluster", "/v1/nodes", "/v1/activity", "/metrics"}) {
+  for (const std::string_view open :
+       {"/v1/restores", "/v1/standby", "/v1/cluster", "/v1/nodes", "/v1/activity", "/metrics"}) {
     if (endpoint.pattern.starts_with(open)) return {};
   }
   return endpoint.need == Need::nothing && endpoint.handler != get_ready ? Result<>() : check_whole(catalog);
+}
+
+// For a standby, and for a primary that has handed over. Coordinators judge the calls.
+Result<> check_role(const Endpoint& endpoint, const ApiParts& parts) {
+  const Catalog& catalog = *parts.cluster.catalog();
+  if (!catalog.is_standby() && !*catalog.has_handed_over) return {};
+  const auto is_under = [&](std::string_view path) { return endpoint.pattern.starts_with(path); };
+  if (contains(std::array{get_cluster, finish_upgrade, get_activity, get_metrics, call_service, call_query},
+               endpoint.handler) ||
+      is_under("/v1/standby") || is_under("/v1/nodes") ||
+      (endpoint.need == Need::nothing && endpoint.handler != get_ready) ||
+      (*catalog.has_handed_over && (is_under("/v1/archive") || is_under("/v1/backup"))))
+    return {};
+  if (is_under("/v1/backup") || (endpoint.method != "GET" && endpoint.handler != read_page))
+    return check_primary(catalog);
+  return check_readable(catalog, parts.cluster.standby_time_us(), parts.env.loop.wall_us());
 }
 
 // The token or right may be newer than this node's copy of the catalog.
@@ -174,11 +192,11 @@ struct Api::Parts {
 };
 
 Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer,
-         archive::Archiver& archiver, ApiOptions options)
+         archive::Archiver& archiver, archive::StandbyKeeper& standby, ApiOptions options)
     : parts_(new Parts{
           {env, bus, replicas, cluster, calls, deployer, Ingest(env, bus, replicas, cluster, options.find_zone),
            KeyReader(env, bus, replicas, cluster), std::make_shared<TableReader>(env, bus, replicas, cluster),
-           CallMetrics(env.metrics), options.formation_token, archiver},
+           CallMetrics(env.metrics), options.formation_token, archiver, standby},
           Access(options.formation_token, options.monitoring_token)}) {
   serve_backups(parts_->shared);
   serve_purges(parts_->shared);
@@ -193,6 +211,8 @@ Api::~Api() = default;
 std::map<std::string, RecentCalls> Api::recent_calls() const {
   return parts_->shared.call_metrics.recent(parts_->shared.env.loop.now());
 }
+
+void Api::purge(Done<Unheard> done) { purge_files(parts_->shared, "", std::move(done)); }
 
 HttpResponse Api::turn_away(const HttpRequest& request, const Error& error) {
   const auto found = match(request);
@@ -317,6 +337,10 @@ void Api::dispatch(Exchange exchange, Copy copy) {
     if (!catalog_is_fresh && may_be_stale(caller.error()))
       return retry_when_fresh(std::move(exchange), kRefreshTimeout);
     return exchange.respond(turn_away(request, caller.error()));
+  }
+  if (const Result<> fit = check_role(endpoint, parts); !fit) {
+    if (!catalog_is_fresh && !fit.error().retryable()) return retry_when_fresh(std::move(exchange), kRefreshTimeout);
+    return exchange.respond(turn_away(request, fit.error()));
   }
   if (const std::optional<Duration> wait = wait_for_fresh_catalog(endpoint); wait && !catalog_is_fresh)
     return retry_when_fresh(std::move(exchange), *wait);

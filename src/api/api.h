@@ -11,7 +11,8 @@ namespace th {
 
 namespace archive {
 class Archiver;
-}
+class StandbyKeeper;
+}  // namespace archive
 struct Endpoint;
 struct Exchange;
 
@@ -26,12 +27,14 @@ struct ApiOptions {
 class Api final : public HttpHandler {
  public:
   Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls, Deployer& deployer,
-      archive::Archiver& archiver, ApiOptions options);
+      archive::Archiver& archiver, archive::StandbyKeeper& standby, ApiOptions options);
   ~Api() override;
 
   void screen(HttpRequest head, Fn<void(Screened)> done) override;
   void handle(HttpRequest request, Fn<void(HttpResponse)> respond) override;
   std::map<std::string, RecentCalls> recent_calls() const;
+  // Takes what was deleted off every disk.
+  void purge(Done<Unheard> done);
 
  private:
   // What a request has learnt of this node's copy of the catalog.

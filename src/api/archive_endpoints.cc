@@ -32,12 +32,15 @@ void await_archive(ApiParts& parts, Instant began, Done<> done) {
 
 }  // namespace
 
-Result<> start_archive(ApiParts& parts, Exchange& exchange) {
+Result<std::string> place_in(const Exchange& exchange, const char* field) {
   constexpr std::size_t kLongestPlace = 1024;  // It is kept in the catalog.
-  const std::string place =
-      TH_TRY(text_field(TH_TRY(parse_object(exchange.request.body, {"destination"})), "destination"));
-  if (place.size() > kLongestPlace)
-    return fail(Code::bad_request, "bad_destination", "the destination may have {} bytes", kLongestPlace);
+  const std::string place = TH_TRY(text_field(TH_TRY(parse_object(exchange.request.body, {field})), field));
+  if (place.size() <= kLongestPlace) return place;
+  return fail(Code::bad_request, fmt::format("bad_{}", field), "the {} may have {} bytes", field, kLongestPlace);
+}
+
+Result<> start_archive(ApiParts& parts, Exchange& exchange) {
+  const std::string place = TH_TRY(place_in(exchange, "destination"));
   Catalog trial = *parts.cluster.catalog();
   TH_TRY(apply_change(trial, SetArchive{place}));  // So that a refusal leaves no folder behind.
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));

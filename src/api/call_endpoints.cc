@@ -4,6 +4,7 @@
 #include "api/endpoints.h"
 #include "api/json.h"
 #include "base/log.h"
+#include "ingest/formats/timestamps.h"
 #include "pgwire/call.h"
 #include "query/query.h"
 
@@ -78,6 +79,7 @@ HttpResponse render_outcome(CallOutcome outcome, Duration took, Counts counts) {
   HttpResponse response = outcome.result ? render_result(*std::move(outcome.result)) : problem(outcome.result.error());
   response.headers.emplace_back("Tallyhost-Call-Id", to_string(outcome.id));
   response.headers.emplace_back("Server-Timing", server_timing(outcome.timing, took, counts));
+  if (*outcome.as_of_us != 0) response.headers.emplace_back("Tallyhost-As-Of", format_timestamp(*outcome.as_of_us));
   if (outcome.replayed) response.headers.emplace_back("Idempotent-Replayed", "true");
   return response;
 }

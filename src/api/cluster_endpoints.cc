@@ -5,6 +5,7 @@
 #include "api/first_token.h"
 #include "api/json.h"
 #include "archive/archiver.h"
+#include "archive/standby/keeper.h"
 #include "catalog/upgrade.h"
 #include "cluster/status/diagnosis.h"
 #include "deploy/guest_level.h"
@@ -63,6 +64,23 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"free_bytes", node.free_bytes}};
 }
 
+Json describe_standby(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
+  using enum Standby::Stage;
+  const Standby& standby = *catalog.standby;
+  if (standby.stage == none) return nullptr;
+  if (standby.stage == promoted)
+    return {{"state", "promoted"}, {"time", format_timestamp(standby.cursor.time_us)}, {"has_all", standby.has_all}};
+  const ArchiveReport shown = report.value_or(ArchiveReport{.trouble = "no node follows the archive just now"});
+  return {{"state", standby.stage < following    ? "filling"
+                    : standby.stage == following ? "following"
+                                                 : "promoting"},
+          {"source", standby.place},
+          {"time", shown.until_us ? Json(format_timestamp(*shown.until_us)) : Json()},
+          {"lag_us", shown.until_us ? Json(shown.lag_us) : Json()},
+          {"current", shown.following && shown.until_us && standby.stage >= following},
+          {"trouble", shown.trouble}};
+}
+
 Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>& report) {
   if (catalog.archive.empty()) return nullptr;
   const ArchiveReport known = report.value_or(ArchiveReport{.trouble = "no node keeps it just now"});
@@ -112,6 +130,8 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
                of_services.end());
   for (Problem& one : archive::diagnose(catalog, archive_of(report)))
     found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), std::move(one));
+  for (Problem& one : archive::diagnose_standby(catalog, archive_of(report)))
+    found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), std::move(one));
   for (Problem& one : diagnose_feeds(report))
     found.insert(std::ranges::find(found, std::string_view("notice"), &Problem::severity), std::move(one));
   for (const Problem& one : found) {
@@ -124,6 +144,7 @@ Json describe(const Env& env, const Catalog& catalog, const ClusterReport& repor
           {"coming_level", coming_level(catalog)},
           {"replicas", catalog.replicas},
           {"time_us", catalog.time_us},
+          {"standby", describe_standby(catalog, archive_of(report))},
           {"archive", describe_archive(catalog, archive_of(report))},
           {"sources", describe_feeds(report)},
           {"guarded_tables", describe_tables(catalog)},

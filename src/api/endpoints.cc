@@ -61,6 +61,8 @@ std::span<const Endpoint> endpoints() {
 
       {"PUT", "/v1/archive", Need::admin, start_archive},
       {"DELETE", "/v1/archive", Need::admin, stop_archive},
+      {"PUT", "/v1/standby", Need::admin, begin_standby},
+      {"POST", "/v1/standby/promotion", Need::admin, promote_standby},
       {"POST", "/v1/backup/catalog", Need::admin, back_up_catalog},
       {"POST", "/v1/backup/holds/{id}", Need::admin, take_holds, Query::taken},
       {"PUT", "/v1/backup/holds/{id}", Need::admin, renew_holds, Query::taken},

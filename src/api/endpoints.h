@@ -17,7 +17,8 @@ inline constexpr Duration kRefreshTimeout = 500ms;
 
 namespace archive {
 class Archiver;
-}
+class StandbyKeeper;
+}  // namespace archive
 
 class TableReader;
 
@@ -35,6 +36,7 @@ struct ApiParts {
   CallMetrics call_metrics;
   Digest formation_token;  // See ApiOptions.
   archive::Archiver& archiver;
+  archive::StandbyKeeper& standby;
 };
 
 // A handler returns an error only if it has not taken Exchange::respond. After Code::not_found it runs once more
@@ -49,7 +51,7 @@ struct Endpoint {
   Need need;
   Handler* handler;
   Query query = Query::refused;
-  std::uint64_t Limits::* body_limit = &Limits::call_body_bytes;
+  std::uint64_t Limits::*body_limit = &Limits::call_body_bytes;
 };
 
 std::span<const Endpoint> endpoints();
@@ -73,6 +75,10 @@ Result<std::optional<std::uint64_t>> number_in_header(const Exchange& exchange, 
 Result<TableId> table_of(const Exchange& exchange);
 std::unexpected<Error> foreign_body();
 HttpResponse render_unheard(const Unheard& unheard);
+// The archive that the body's only field names.
+Result<std::string> place_in(const Exchange& exchange, const char* field);
+// Takes what was deleted off every disk. It voids a stage of `table`.
+void purge_files(ApiParts& parts, std::string table, Done<Unheard> done);
 // What the catalog's leader says of the archive.
 std::optional<ArchiveReport> archive_of(const ClusterReport& report);
 std::unexpected<Error> unknown_call();
@@ -98,6 +104,7 @@ Handler get_console, get_console_script, get_console_style, get_openapi;        
 Handler get_cluster, form_cluster, drain_node, lose_node, accept_time, finish_upgrade;    // cluster_endpoints.cc
 Handler back_up_catalog, back_up_artifact, open_snapshot, read_snapshot, close_snapshot;  // backup_endpoints.cc
 Handler take_holds, renew_holds, release_holds, back_up_log, back_up_results;             // backup_endpoints.cc
+Handler begin_standby, promote_standby;                                                   // standby_endpoints.cc
 Handler start_archive, stop_archive;                                                      // archive_endpoints.cc
 Handler purge_table, erase_call;                                                          // erasure_endpoints.cc
 Handler begin_restore, restore_step, restore_version, finish_restore;                     // restore_endpoints.cc

@@ -90,6 +90,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
     catalog_ = parts_.cluster.catalog();
     if (const Result<> possible = check(report); !possible) return done_(std::unexpected(possible.error()));
     for (const GroupReport& group : report.groups) leaders_.push_back(group.hint.leader);
+    if (catalog_->is_standby()) return fence();  // Its primary has seen to the tables.
     catalog_->level < kStagingLevel ? void_stage() : find_forgotten_tables();
   }
 
@@ -338,6 +339,11 @@ void serve_purges(ApiParts& parts) {
   });
 }
 
+void purge_files(ApiParts& parts, std::string table, Done<Unheard> done) {
+  const auto purge = std::make_shared<Purge>(parts, std::move(table), std::move(done));
+  parts.cluster.report([purge](const ClusterReport& report) { purge->start(report); });
+}
+
 // The tables share each node's log, so all are purged together. The name may so be that of a dropped table.
 Result<> purge_table(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
@@ -353,8 +359,7 @@ Result<> purge_table(ApiParts& parts, Exchange& exchange) {
       done(dropped ? std::move(purged) : std::unexpected(dropped.error()));
     });
   };
-  const auto purge = std::make_shared<Purge>(parts, exchange.parameters[0], std::move(purge_archive));
-  parts.cluster.report([purge](const ClusterReport& report) { purge->start(report); });
+  purge_files(parts, exchange.parameters[0], std::move(purge_archive));
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include "api/feed_status.h"
 #include "api/json.h"
 #include "base/contains.h"
+#include "catalog/standby.h"
 #include "cluster/routing/ask_all.h"
 
 namespace th {
@@ -32,8 +33,8 @@ void update_gauges(ApiParts& parts) {
   }
   Metrics& metrics = parts.env.metrics;
   metrics.gauge("ready", "1 if /readyz succeeds.")
-      .Set(parts.cluster.ready() && !parts.cluster.cut_off() && parts.cluster.holds_lease() &&
-                   !parts.cluster.catalog()->restoring
+      .Set(parts.cluster.ready() && !parts.cluster.cut_off() && parts.cluster.holds_lease() && !catalog.restoring &&
+                   check_readable(catalog, parts.cluster.standby_time_us(), parts.env.loop.wall_us())
                ? 1
                : 0);
   metrics.gauge("replicas", "Replicas on this node.").Set(static_cast<double>(groups.size()));

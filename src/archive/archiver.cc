@@ -1,5 +1,6 @@
 #include "archive/archiver.h"
 
+#include "archive/standby/handover.h"
 #include "archive/writer.h"
 #include "base/log.h"
 #include "base/metrics.h"
@@ -40,18 +41,6 @@ struct StartOver {
   static constexpr MessageKind kKind{902, Lane::calls};
   using Reply = void;
 };
-
-// Answers in the store's stead if that hangs, or the asker could not tell a hung folder from a node that is down.
-Done<> unless_hung(Loop& loop, Done<> done) {
-  const auto waiting = std::make_shared<Done<>>(std::move(done));
-  const Loop::TimerId timer = loop.start_timer(
-      kLongestVisit, [waiting] { std::exchange(*waiting, nullptr)(fail(Code::io, "io", "{}", Place::kHangs)); });
-  return [&loop, timer, waiting](Result<> outcome) {
-    if (!*waiting) return;
-    loop.cancel_timer(timer);
-    (*waiting)(std::move(outcome));
-  };
-}
 
 std::unexpected<Error> out_of_reach(std::string_view why) {
   return fail(Code::unavailable, "archive_unreached", "the archive cannot be purged: {}", why);
@@ -102,7 +91,7 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
     };
     const Result<Place> place = open(visit.place);
     if (!place) return done(std::unexpected(place.error()));
-    place->run(context_.env, work, unless_hung(context_.env.loop, std::move(done)));
+    place->run(context_.env, work, unless_hung<void>(context_.env.loop, kLongestVisit, std::move(done)));
   });
   detour::serve<StartOver>(context.bus, [this](NodeId /*hop*/, StartOver /*request*/, Done<> done) {
     if (writer_) return writer_->start_over(std::move(done));
@@ -165,6 +154,7 @@ void Archiver::start_over(Done<> done) {
 }
 
 void Archiver::end_writer(const Error& cause) {
+  handover_.reset();
   if (writer_) std::exchange(writer_, nullptr)->end(cause);
 }
 
@@ -188,6 +178,9 @@ void Archiver::tick() {
   } else if (!place_.empty()) {
     if (!writer_ && now >= retry_at_) begin_writer();
     if (now >= check_at_) check_successors();
+    if (writer_ && context_.env.level >= kStandbyLevel && (!handover_ || handover_->has_failed())) {
+      if (const Result<Place> opened = open(place_)) handover_ = std::make_unique<Handover>(context_, *opened);
+    }
   }
   export_lag();
   if (!named.empty()) timer_.start(kTickInterval, [this] { tick(); });

@@ -8,6 +8,7 @@
 
 namespace th::archive {
 
+class Handover;
 class Writer;
 
 // A node's part in the archive. While the catalog names one and this node leads the catalog, it keeps a Writer at work.
@@ -21,6 +22,7 @@ class Archiver {
   void prepare(const std::string& place, Done<> done);
   // On any node. Succeeds once the archive, if there is one, holds nothing from before this call.
   void start_over(Done<> done);
+  Result<Place> open(const std::string& place);
   // Nothing unless this node keeps the archive.
   std::optional<ArchiveReport> report() const;
 
@@ -32,7 +34,6 @@ class Archiver {
   void give_up(const Error& cause);
   void export_lag() const;
   void end_writer(const Error& cause);
-  Result<Place> open(const std::string& place);
 
   Context context_;
   deploy::Blobs& blobs_;
@@ -44,6 +45,7 @@ class Archiver {
   std::string place_;  // Empty unless this node keeps the archive.
   Term term_;
   std::unique_ptr<Writer> writer_;
+  std::unique_ptr<Handover> handover_;
   Instant retry_at_;
   Instant check_at_;
   unsigned ousted_ = 0;           // Writers in a row that have ended for another.

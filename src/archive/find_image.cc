@@ -142,19 +142,10 @@ Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& s
   return std::max(through, before_all);
 }
 
-Result<Catalog> read_catalog(ObjectStore& store, const Image& image) {
-  const std::vector<CheckpointFile>& files = image.groups[kCatalogGroup.value].files;
-  if (files.size() != 1) return fail(Code::corrupt, "bad_base", "its base has no catalog");
-  const std::string name = fmt::format("{}/{}/{}", image.blocks, kCatalogGroup, files[0].name);
-  const Bytes bytes = TH_TRY(store.get(name));
-  if (checksum(bytes) != files[0].sum) return fail(Code::corrupt, "checksum", "{} is damaged", name);
-  return decode_catalog_file(bytes);
-}
-
 // Brings the catalog to the image's epoch. Returns how many commands there are to replay in all groups.
 Result<std::uint64_t> replay_catalog(ObjectStore& store, const Span& span, Image& image) {
   CatalogHistory history;
-  history.reset(TH_TRY(read_catalog(store, image)));
+  history.reset(TH_TRY(read_catalog(store, image.blocks, image.groups)));
   std::vector<LogFollower> followers;
   for (const Checkpoint& group : image.groups) followers.emplace_back(group.index, image.through);
   std::uint64_t count = 0;
@@ -176,6 +167,15 @@ Result<std::uint64_t> replay_catalog(ObjectStore& store, const Span& span, Image
 }
 
 }  // namespace
+
+Result<Catalog> read_catalog(ObjectStore& store, const std::string& blocks, const std::vector<Checkpoint>& groups) {
+  const std::vector<CheckpointFile>& files = groups[kCatalogGroup.value].files;
+  if (files.size() != 1) return fail(Code::corrupt, "bad_base", "its base has no catalog");
+  const std::string name = fmt::format("{}/{}/{}", blocks, kCatalogGroup, files[0].name);
+  const Bytes bytes = TH_TRY(store.get(name));
+  if (checksum(bytes) != files[0].sum) return fail(Code::corrupt, "checksum", "{} is damaged", name);
+  return decode_catalog_file(bytes);
+}
 
 Result<> replay(CatalogHistory& history, const std::vector<LoggedCommand>& commands) {
   for (const LoggedCommand& command : commands) {

@@ -79,6 +79,20 @@ struct Head {
   std::string segment_name(std::uint64_t number) const;
 };
 
+// A standby asks the primary to hand over.
+struct Successor {
+  std::uint64_t label = 0;  // The archive's id.
+  ClusterId cluster;
+};
+
+// The primary's answer: it has acknowledged nothing after this epoch, and never will.
+struct HandedOver {
+  std::uint64_t label = 0;
+  Epoch epoch;
+};
+
+inline constexpr const char* kSuccessorName = "successor";
+inline constexpr const char* kHandedOverName = "handed-over";
 inline constexpr const char* kLabelName = "label";
 inline constexpr const char* kSpareLabelName = "spare-label";
 // What lies in these is named by the epoch at which it was begun: that of a writer, a base or an era.
@@ -127,6 +141,14 @@ class SegmentReader {
 template <class Object>
 bool is_lost(const Result<Object>& object) {
   return !object && (object.error().code == Code::not_found || object.error().code == Code::corrupt);
+}
+
+// Nothing unless the archive with this id has that mark.
+template <class Mark>
+Result<std::optional<Mark>> read_mark(ObjectStore& store, const std::string& name, std::uint64_t label) {
+  const Result<Mark> mark = read<Mark>(store, name);
+  if (!mark && mark.error().code != Code::not_found) return std::unexpected(mark.error());
+  return mark && mark->label == label ? std::optional(*mark) : std::nullopt;
 }
 
 // How many of the objects come before the first that is missing. It lists the folder of each run of them once.

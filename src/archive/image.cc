@@ -8,18 +8,6 @@ namespace {
 // Every group gathers this much of its log before it is sent: 300 MiB with 1,200 partitions.
 constexpr std::uint64_t kReplayStepBytes = 256_KiB;
 
-// With its unfinished jobs, a catalog has every table at a version that no partition is past. Stages are left
-// out, since nobody goes on with one in the new cluster.
-std::vector<PutTable> tables_of(const Catalog& catalog) {
-  std::vector<PutTable> tables;
-  const auto add = [&](const TableInfo& table) { tables.push_back({table.id, table.version, table.schema}); };
-  for (const auto& [name, table] : catalog.tables) add(table);
-  for (const auto& [name, job] : catalog.table_jobs) {
-    if (!job.drop && !name.contains('#')) add(job.table);
-  }
-  return tables;
-}
-
 // The steps of one group.
 class GroupCutter {
  public:
@@ -77,6 +65,18 @@ class GroupCutter {
 };
 
 }  // namespace
+
+// With its unfinished jobs, a catalog has every table at a version that no partition is past. Stages are left
+// out, since nobody goes on with one in the new cluster.
+std::vector<PutTable> tables_of(const Catalog& catalog) {
+  std::vector<PutTable> tables;
+  const auto add = [&](const TableInfo& table) { tables.push_back({table.id, table.version, table.schema}); };
+  for (const auto& [name, table] : catalog.tables) add(table);
+  for (const auto& [name, job] : catalog.table_jobs) {
+    if (!job.drop && !name.contains('#')) add(job.table);
+  }
+  return tables;
+}
 
 std::uint64_t Image::size_bytes() const {
   std::uint64_t total = 0;

@@ -35,6 +35,11 @@ Result<Term> cut_steps(ObjectStore& store, const Image& image, const GroupSink& 
 
 Result<Bytes> read_module(ObjectStore& store, const ServiceVersion& version);
 
+// That of a base, whose files are in BLOCKS/G.
+Result<Catalog> read_catalog(ObjectStore& store, const std::string& blocks, const std::vector<Checkpoint>& groups);
+// What the partitions are to have at the end of a restore.
+std::vector<PutTable> tables_of(const Catalog& catalog);
+
 // The archive's state at a time, or its latest.
 Result<Image> find_image(ObjectStore& store, std::optional<std::int64_t> time_us);
 

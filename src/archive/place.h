@@ -18,13 +18,17 @@ class Place {
   Place(std::shared_ptr<ObjectStore> store, std::shared_ptr<Calls> running)
       : store_(std::move(store)), running_(std::move(running)) {}
 
-  bool is_encrypted() const { return store_->is_encrypted(); }
+  // One that could not be opened. All work fails with the cause.
+  explicit Place(Error cause) : cause_(std::move(cause)) {}
+
+  bool is_encrypted() const { return store_ && store_->is_encrypted(); }
 
   // `work` takes the store and returns a Result, which `done` gets on the loop.
   template <class Work, class Then>
   void run(Env& env, Work work, Then done) const {
     using Outcome = std::invoke_result_t<Work, ObjectStore&>;
-    auto counted = [store = store_, running = running_, work = std::move(work)]() mutable {
+    auto counted = [store = store_, running = running_, cause = cause_, work = std::move(work)]() mutable -> Outcome {
+      if (!store) return std::unexpected(std::move(cause));
       Outcome outcome = fail(Code::io, "io", "{}", kHangs);
       if (++*running <= kMostCalls) outcome = work(*store);
       --*running;
@@ -38,6 +42,20 @@ class Place {
 
   std::shared_ptr<ObjectStore> store_;
   std::shared_ptr<Calls> running_;
+  Error cause_;
 };
+
+// Answers in the store's stead if that hangs, or the asker could not tell a hung folder from a node that is down.
+template <class T>
+Done<T> unless_hung(Loop& loop, Duration patience, Done<T> done) {
+  const auto waiting = std::make_shared<Done<T>>(std::move(done));
+  const Loop::TimerId timer = loop.start_timer(
+      patience, [waiting] { std::exchange(*waiting, nullptr)(fail(Code::io, "io", "{}", Place::kHangs)); });
+  return [&loop, timer, waiting](Result<T> outcome) {
+    if (!*waiting) return;
+    loop.cancel_timer(timer);
+    (*waiting)(std::move(outcome));
+  };
+}
 
 }  // namespace th::archive

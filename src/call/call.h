@@ -59,7 +59,8 @@ struct CallOutcome {
   Result<StoredResult> result;  // Without its receipt.
   bool replayed = false;
   CallTiming timing;
-  std::string route;  // "METHOD /pattern" of the manifest, if one matched.
+  std::string route;                // "METHOD /pattern" of the manifest, if one matched.
+  Since<3, std::int64_t> as_of_us;  // Of a standby, whose answers are not stored: it had all writes up to this time.
 };
 
 }  // namespace th

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "catalog/restore.h"
 #include "catalog/staging.h"
+#include "catalog/standby.h"
 #include "deploy/guest_level.h"
 #include "partial/focus.h"
 #include "partial/tallies.h"
@@ -66,6 +67,10 @@ void Execution::start() {
 void Execution::resolve(bool catalog_is_fresh) {
   scope_.catalog = parts_.cluster.catalog();
   if (const Result<> whole = check_whole(*scope_.catalog); !whole) return refuse(whole.error());
+  if (const Result<> fit = check_role(); !fit) {
+    if (catalog_is_fresh || fit.error().retryable()) return finish(std::unexpected(fit.error()));
+    return resolve_afresh();
+  }
   if (setup_.id.term <= scope_.catalog->restored_term) {
     return refuse({Code::unavailable, "restoring", "the call arrived before the restore had finished"});
   }
@@ -74,11 +79,7 @@ void Execution::resolve(bool catalog_is_fresh) {
   const auto service = scope_.catalog->services.find(name);
   const bool unknown = service == scope_.catalog->services.end();
   // During a switch, another coordinator may have run the next version already.
-  if (!catalog_is_fresh && (unknown || scope_.catalog->is_switching(name))) {
-    return parts_.cluster.refresh(allowance().time_left, guarded([this](Result<> refreshed) {
-                                    refreshed ? resolve(true) : refuse(std::move(refreshed).error());
-                                  }));
-  }
+  if (!catalog_is_fresh && (unknown || scope_.catalog->is_switching(name))) return resolve_afresh();
   if (unknown) return refuse({Code::not_found, "unknown_service", "there is no service named " + name});
   if (contains(scope_.catalog->disputed_services, name))
     return refuse({Code::unavailable, "disputed", "the service must be deployed again; see tallyhost status"});
@@ -89,6 +90,21 @@ void Execution::resolve(bool catalog_is_fresh) {
                           if (program) return match(*std::move(program));
                           refuse({Code::unavailable, "artifact", program.error().detail});
                         }));
+}
+
+void Execution::resolve_afresh() {
+  parts_.cluster.refresh(allowance().time_left, guarded([this](Result<> refreshed) {
+                           refreshed ? resolve(true) : refuse(std::move(refreshed).error());
+                         }));
+}
+
+// Only a primary may publish a key's result.
+Result<> Execution::check_role() {
+  const Catalog& catalog = *scope_.catalog;
+  outcome_.as_of_us.set(env_.level, 0);
+  if (!catalog.is_standby() || setup_.call.key) return check_primary(catalog);
+  outcome_.as_of_us.set(env_.level, parts_.cluster.standby_time_us());
+  return check_readable(catalog, *outcome_.as_of_us, env_.loop.wall_us());
 }
 
 void Execution::match(std::shared_ptr<const Program> program) {
@@ -352,8 +368,15 @@ void Execution::start_over_if_swapped(Error error) {
       const TableInfo* now = parts_.cluster.catalog()->find_table(name);
       return then != nullptr && now != nullptr && then->id != now->id;
     };
-    if (std::ranges::none_of(scope_.version->tables, is_swapped))
+    if (std::ranges::none_of(scope_.version->tables, is_swapped)) {
+      const auto is_listed = [this](const std::string& name) {
+        return parts_.cluster.catalog()->find_table(name) != nullptr;
+      };
+      // A standby's partitions take each cut before its catalog does.
+      if (scope_.catalog->is_standby() && std::ranges::all_of(scope_.version->tables, is_listed))
+        return void(env_.loop.start_timer(4 * kSwapPollGap, guarded([this, error] { start_over_if_swapped(error); })));
       return refuse(with_advice_after_a_rescue(std::move(error), *parts_.cluster.catalog(), scope_.version->tables));
+    }
     TH_PROBE("call_started_over_after_a_swap");
     plans_ = 0;
     receipt_.clear();
@@ -445,6 +468,10 @@ void Execution::account_for_plan(Duration reducing) {
 }
 
 void Execution::answer(abi::Response response) {
+  if (*outcome_.as_of_us != 0) {
+    if (!unkept_) unkept_ = std::move(response);
+    return finish(StoredResult{setup_.id, setup_.call.request.principal, artifact()});
+  }
   doing_ = "storing the result, which may yet be published";
   if (response.body.size() <= env_.limits.transfer_chunk_bytes) return publish(std::move(response), {});
   TH_PROBE("answer_in_pieces");
@@ -598,6 +625,9 @@ void Execution::finish(Result<StoredResult> result) {
 std::shared_ptr<const ResultStore> Execution::store() const {
   return std::static_pointer_cast<const ResultStore>(parts_.replicas.machine(setup_.id.group));
 }
+
+// A query without a table has run no function.
+Digest Execution::artifact() const { return scope_.version != nullptr ? scope_.version->artifact : query::hash_of(""); }
 
 std::uint32_t Execution::lap() {
   const Instant start = std::exchange(lap_start_, env_.loop.now());

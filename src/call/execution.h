@@ -77,6 +77,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   };
 
   void resolve(bool catalog_is_fresh);
+  void resolve_afresh();
+  Result<> check_role();
   void match(std::shared_ptr<const Program> program);
   void begin(std::string route, std::uint32_t number, const abi::Budget& asked);
   void run_handler();
@@ -114,6 +116,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void finish(Result<StoredResult> result);
   void on_deadline();
   std::shared_ptr<const ResultStore> store() const;
+  Digest artifact() const;
   std::uint32_t lap();
 
   // Wraps a callback so that it keeps this alive, and does nothing once the call has ended.

@@ -204,6 +204,7 @@ std::set<Digest> Catalog::artifacts() const {
   };
   list(services);
   if (restoring) list(restoring->services);
+  for (const auto& [artifact, native] : standby->natives) listed.insert({artifact, native});
   return listed;
 }
 

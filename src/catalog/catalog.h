@@ -206,6 +206,49 @@ struct Restoring {
   std::vector<std::uint32_t> runs;
 };
 
+inline constexpr Level kStandbyLevel = 3;
+
+// How far a standby has come in its primary's archive.
+struct StandbyCursor {
+  Epoch base;                  // That it was last filled from.
+  std::uint64_t opens_at = 0;  // The first segment before which that base and its logs are a cut.
+  std::uint64_t segment = 0;   // The next.
+  Epoch writer;                // Of the one before.
+  LogIndex catalog_index;
+  Term newest_term;  // Of all the primary's call ids.
+  std::int64_t time_us = 0;
+};
+
+// A cluster that follows another's archive. See catalog/standby.h.
+struct Standby {
+  enum class Stage : std::uint8_t {
+    none,
+    empty,        // A fill is due.
+    filling,      // From the cursor's base.
+    catching_up,  // The groups have that base, each of another moment.
+    following,
+    asked,   // To become the primary.
+    ending,  // It takes no more of the archive.
+    promoted,
+  };
+
+  Stage stage = Stage::none;
+  std::string place;
+  std::uint64_t label = 0;  // The id of the archive there.
+  ClusterId primary;
+  std::vector<TokenInfo> own_tokens;  // Of the admin that it was formed with.
+  std::uint64_t turn = 0;             // Counts the changes that void what its leader had in mind.
+  std::uint32_t fill = 0;
+  StandbyCursor cursor;
+  Bytes primary_catalog;             // Encoded, at the cursor.
+  Epoch primary_purge;               // Its last_purge.
+  std::map<Digest, Digest> natives;  // What this cluster has compiled from each module.
+  bool awaits_primary = false;       // Whether the promotion has asked the primary to hand over,
+  bool has_all = false;              // and whether that has done so.
+
+  bool operator==(const Standby& other) const { return stage == other.stage && turn == other.turn; }
+};
+
 // No longer used. Formats 5 to 7 held the expiry of rows back after a restore.
 struct ExpiryHold {
   std::int64_t at_us = 0;
@@ -289,7 +332,10 @@ struct Catalog {
   Since<2, std::vector<Member>> restored_losses;  // The costly_losses() of the cluster that this one was restored from.
   Since<3, std::map<std::string, StagedTable>> staged;  // By the name of the table that each replaces.
   Since<3, std::uint64_t> loss_chain;                   // A hash of every costly declaration. See losses().
+  Since<3, Standby> standby;
+  Since<3, bool> has_handed_over;  // To its standby, for good.
 
+  bool is_standby() const { return !standby->place.empty(); }
   bool has_had_tables() const { return last_table || !drawn_tables.empty(); }
   std::uint32_t last_ordinal() const { return last_principal.value - spent_ids; }
   Stamp stamp() const { return {version, lineage.empty() ? 0 : lineage.back()}; }

@@ -6,6 +6,7 @@
 #include "catalog/ids.h"
 #include "catalog/restore.h"
 #include "catalog/staging.h"
+#include "catalog/standby.h"
 #include "catalog/upgrade.h"
 
 namespace th {
@@ -165,7 +166,7 @@ Result<> check_other_admin(const Catalog& catalog, const std::string& name) {
 
 bool takes_away(const Rights& before, const Rights& after) {
   if (after.admin) return false;
-  const auto loses = [&](std::vector<std::string> Rights::* names) {
+  const auto loses = [&](std::vector<std::string> Rights::*names) {
     return !contains(after.*names, "*") &&
            !std::ranges::all_of(before.*names, [&](const std::string& name) { return contains(after.*names, name); });
   };
@@ -278,6 +279,7 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   note_losses_since(before, catalog);
   if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
   if (catalog.restoring) catalog.restoring->runs.clear();
+  if (catalog.is_standby() && catalog.losses() != before.losses()) demand_fill(catalog);
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {
     set_state(catalog, declared.node, NodeState::dead);
   }
@@ -313,9 +315,21 @@ void release_expiry(Catalog& catalog, const CatalogChange& change) {
   catalog.held_tables.set(catalog.level, std::move(held));
 }
 
+template <class Change, class... Listed>
+constexpr bool kIsOneOf = (std::is_same_v<Change, Listed> || ...);
+
 template <class Change>
-constexpr bool kAllowedWhileRestoring = std::is_same_v<Change, DrainNode> || std::is_same_v<Change, DeclareLost> ||
-                                        requires(Change change) { change.backup; };
+constexpr bool kAllowedWhileRestoring = kIsOneOf<Change, DrainNode, DeclareLost> || requires(Change change) {
+  change.backup;
+};
+
+// All others would part a standby from its primary. One that has handed over may still end its archive.
+template <class Change>
+bool needs_primary(const Catalog& catalog) {
+  if (kIsOneOf<Change, DrainNode, DeclareLost, FinishUpgrade, HandOver>) return false;
+  return catalog.is_standby() ? !kIsOneOf<Change, BeginStandby, AdvanceStandby, AskPromotion, RestoreVersion>
+                              : !kIsOneOf<Change, SetArchive>;
+}
 
 }  // namespace
 
@@ -362,7 +376,8 @@ Result<std::vector<Member>> lost_members(const Catalog& catalog, const DeclareLo
 
 Result<> apply_change(Catalog& catalog, const CatalogChange& change, std::uint64_t id_seed) {
   const auto apply = [&]<class Change>(const Change& asked) -> Result<> {
-    if (!kAllowedWhileRestoring<Change>) TH_TRY(check_whole(catalog));
+    if (needs_primary<Change>(catalog)) TH_TRY(check_primary(catalog));
+    if (!kAllowedWhileRestoring<Change> && !catalog.is_standby()) TH_TRY(check_whole(catalog));
     if constexpr (requires { run(catalog, asked, id_seed); }) {
       return run(catalog, asked, id_seed);
     } else {

@@ -147,10 +147,38 @@ struct DisownForgotten {
   std::vector<TableId> tables;
 };
 
-using CatalogChange = std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal,
-                                   RemovePrincipal, AddToken, RevokeToken, DrainNode, DeclareLost, BeginRestore,
-                                   RestoreVersion, FinishRestore, AcceptTime, SetArchive, FinishUpgrade, BeginStage,
-                                   RenewStage, SwapStage, AbandonStage, SetMirror, ReopenTable, DisownForgotten>;
+// The rest are of catalog/standby.h.
+
+// Makes a new cluster a standby, or gives a standby another archive of its primary.
+struct BeginStandby {
+  std::string place;
+  std::uint64_t label = 0;
+  ClusterId primary;
+  std::uint32_t partitions = 0;
+};
+
+// From the leader, once every group has come as far.
+struct AdvanceStandby {
+  std::uint64_t turn = 0;  // Refused unless Standby::turn is still this.
+  Standby::Stage stage = Standby::Stage::none;
+  std::uint32_t fill = 0;
+  StandbyCursor cursor;
+  Bytes primary_catalog;  // Empty if it is as it was.
+  bool has_all = false;
+};
+
+struct AskPromotion {
+  bool awaits_primary = false;
+};
+
+// In the primary.
+struct HandOver {};
+
+using CatalogChange =
+    std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
+                 RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore, AcceptTime,
+                 SetArchive, FinishUpgrade, BeginStage, RenewStage, SwapStage, AbandonStage, SetMirror, ReopenTable,
+                 DisownForgotten, BeginStandby, AdvanceStandby, AskPromotion, HandOver>;
 
 // Who asks for a change. It is made only if the token still has the rights by which it was allowed.
 struct Author {

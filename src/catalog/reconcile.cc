@@ -270,6 +270,8 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   merged.restored_term = copy.restored_term;
   merged.restored_losses = copy.restored_losses;
   merged.archive = copy.archive;
+  merged.standby = copy.standby;
+  merged.has_handed_over = copy.has_handed_over;
   return merged;
 }
 

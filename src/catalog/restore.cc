@@ -70,6 +70,8 @@ Result<> check_restoring(const Catalog& catalog, std::string_view backup) {
 
 Result<> check_whole(const Catalog& catalog) {
   if (!catalog.restoring) return {};
+  if (catalog.is_standby())
+    return fail(Code::unavailable, "restoring", "this standby is being filled from its archive");
   return fail(Code::unavailable, "restoring", "the cluster is being restored from backup {}",
               catalog.restoring->backup);
 }
@@ -110,8 +112,14 @@ Result<> run(Catalog& catalog, const BeginRestore& begin) {
 }
 
 Result<> run(Catalog& catalog, const RestoreVersion& restore) {
-  TH_TRY(check_restoring(catalog, restore.backup));
+  if (!catalog.is_standby()) TH_TRY(check_restoring(catalog, restore.backup));
   TH_TRY(check_keepers(catalog, restore.stored_on));
+  if (catalog.is_standby()) {
+    Standby standby = *catalog.standby;
+    standby.natives[restore.version.artifact] = restore.version.native;
+    catalog.standby.set(catalog.level, std::move(standby));
+    return {};
+  }
   std::vector<ServiceVersion>& versions = catalog.restoring->services[restore.service].versions;
   if (versions.empty() || versions.back().number < restore.version.number) versions.push_back(restore.version);
   return {};
@@ -125,11 +133,19 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
   if (!is_earlier && !contains(catalog.restoring->runs, finish.run))
     return fail(Code::conflict, "rescued",
                 "disks were declared lost meanwhile, and may have taken restored rows along");
-  const std::vector<TokenInfo> tokens = catalog.principals.begin()->second.tokens;
-  const Catalog& saved = finish.saved;
+  if (*finish.holds_expiry) catalog.held_tables.set(catalog.level, tables_with_retention(finish.saved));
+  adopt_saved(catalog, finish.saved, catalog.principals.begin()->second.tokens, /*stands_in=*/!is_earlier, id_seed);
+  catalog.services = std::move(catalog.restoring->services);
+  catalog.restored_term = std::max(finish.newest_term, finish.saved.restored_term);
+  catalog.restored_from = finish.backup;
+  catalog.restoring.reset();
+  return {};
+}
+
+void adopt_saved(Catalog& catalog, const Catalog& saved, std::vector<TokenInfo> tokens, bool stands_in,
+                 std::uint64_t id_seed) {
   catalog.tables = saved.tables;
   catalog.table_jobs = saved.table_jobs;
-  if (*finish.holds_expiry) catalog.held_tables.set(catalog.level, tables_with_retention(catalog));
   catalog.last_table = saved.last_table;
   catalog.drawn_tables = saved.drawn_tables;
   catalog.drawn_principals = saved.drawn_principals;
@@ -141,21 +157,16 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
   // The old cluster's versions mean nothing here.
   for (KeyedChange& change : catalog.keyed_changes) change.version = 0;
   for (auto& [name, principal] : catalog.principals) principal.narrowed_at = 0;
-  keep_admin_tokens(catalog, tokens, /*stands_in=*/!is_earlier, id_seed);
+  keep_admin_tokens(catalog, std::move(tokens), stands_in, id_seed);
   disown_tokens_left_out(catalog);
-  catalog.services = std::move(catalog.restoring->services);
   catalog.former_keys = saved.former_keys;
   catalog.former_orders.set(catalog.level, *saved.former_orders);
-  catalog.restored_term = std::max(finish.newest_term, saved.restored_term);
-  catalog.restored_from = finish.backup;
   catalog.restored_losses.set(catalog.level, saved.costly_losses());
   catalog.loss_chain.set(catalog.level, saved.losses());
   catalog.staged = saved.staged;
   drop_stages_if(catalog, [](const StagedTable& /*its command spoke to the old cluster*/) { return true; });
-  // The old cluster's versions mean nothing here, and every node of this one knows of its mirrors from the start.
+  // Every node of this cluster knows of its mirrors from the start.
   for (auto& [name, job] : catalog.table_jobs) job.fence = {};
-  catalog.restoring.reset();
-  return {};
 }
 
 }  // namespace th

@@ -13,6 +13,10 @@ Result<> check_whole(const Catalog& catalog);
 // A retryable refusal unless the nodes that stored a version's files still keep them. An empty list passes.
 Result<> check_keepers(const Catalog& catalog, const std::vector<NodeId>& stored_on);
 
+// Takes over the tables and principals of another cluster's catalog. The tokens join its admin.
+void adopt_saved(Catalog& catalog, const Catalog& saved, std::vector<TokenInfo> tokens, bool stands_in,
+                 std::uint64_t id_seed);
+
 Result<> run(Catalog& catalog, const BeginRestore& begin);
 Result<> run(Catalog& catalog, const RestoreVersion& restore);
 Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_seed = 0);

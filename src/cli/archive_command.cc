@@ -1,10 +1,8 @@
-#include <filesystem>
 #include <thread>
 
 #include "cli/cluster_view.h"
 #include "cli/json_client.h"
 #include "cli/printing.h"
-#include "os/store/external_store.h"
 
 namespace th {
 namespace {
@@ -41,10 +39,7 @@ Result<std::string> catch_up(Client& client, Duration patience) {
 }
 
 Result<> start(const Arguments& arguments) {
-  std::ignore = TH_TRY(open_object_store(arguments.destination));
-  const std::string place = is_s3(arguments.destination)
-                                ? arguments.destination
-                                : std::filesystem::absolute(arguments.destination).lexically_normal().string();
+  const std::string place = TH_TRY(absolute_place(arguments.destination));
   Client client = TH_TRY(Client::open(arguments.client));
   TH_TRY(client.change({"PUT", "/v1/archive", {}, Json{{"destination", place}}.dump()}));
   client.outlast_restarts();

@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "base/served.h"
+#include "catalog/standby.h"
 #include "cli/json_client.h"
 #include "cli/printing.h"
 #include "os/net/secret.h"
@@ -115,6 +116,10 @@ Result<> send_call(const CallOptions& options, HttpRequest request) {
     request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(options.deadline_ms));
   Client client = TH_TRY(Client::open(options.client));
   HttpResponse response = TH_TRY(call_until_final(client, request));
+  if (options.key.empty() && response.status == 409 && to_error(response).reason == kStandbyRefusal) {
+    std::erase_if(request.headers, [](const auto& header) { return header.first == "idempotency-key"; });
+    response = TH_TRY(call_until_final(client, request));
+  }
   if (!options.route.empty() && options.method.empty() && may_want_get(response)) {
     request.method = "GET";
     response = TH_TRY(call_until_final(client, request));

@@ -1,8 +1,11 @@
 #include "cli/cluster_view.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <nlohmann/json.hpp>
+
+#include "os/store/external_store.h"
 
 namespace th {
 namespace {
@@ -50,6 +53,15 @@ ClusterView parse(const Json& json) {
                     field("until", std::string()), archive.at("trouble"),   field("encrypted", false),
                     field("from", std::string())};
   }
+  if (const Json standby = json.value("standby", Json()); !standby.is_null()) {
+    const auto field = [&](const char* name, auto otherwise) {
+      return standby.value(name, Json()).is_null() ? otherwise : standby.at(name).get<decltype(otherwise)>();
+    };
+    view.standby = {standby.at("state"),          field("source", std::string()),
+                    field("time", std::string()), Duration(field("lag_us", std::int64_t{0})),
+                    field("current", false),      field("trouble", std::string()),
+                    field("has_all", false)};
+  }
   for (const Json& source : json.value("sources", Json::array())) {
     view.sources.push_back(
         {source.at("table"), source.at("name"), source.at("lag_us"), source.at("copying"), source.at("rejected")});
@@ -76,6 +88,11 @@ Result<ClusterView> view_cluster(Client& client, Duration patience) {
   } catch (const Json::exception& error) {
     return fail(Code::failed, "bad_answer", "{} did not describe a cluster: {}", client.url(), error.what());
   }
+}
+
+Result<std::string> absolute_place(const std::string& place) {
+  std::ignore = TH_TRY(open_object_store(place));
+  return is_s3(place) ? place : std::filesystem::absolute(place).lexically_normal().string();
 }
 
 Result<> end_archive(Client& client) { return client.change({"DELETE", "/v1/archive", {{"tallyhost-abandon", "1"}}}); }

@@ -37,6 +37,16 @@ struct ClusterView {
     std::string from;  // Empty while it has no base, or has lost files of all.
   };
 
+  struct Standby {
+    std::string state;
+    std::string source;
+    std::string time;  // Of its state. Empty while it is being filled.
+    Duration lag{};
+    bool is_current = false;  // It has had all of the archive.
+    std::string trouble;
+    bool has_all = false;  // Of one that has been promoted.
+  };
+
   struct GuardedTable {
     std::string name;
     bool is_being_replaced = false;
@@ -57,6 +67,7 @@ struct ClusterView {
   std::uint64_t rows = 0;
   std::uint64_t size_bytes = 0;
   std::optional<Archive> archive;
+  std::optional<Standby> standby;
   std::vector<FeedReport> sources;
   std::vector<GuardedTable> guarded_tables;
   std::vector<Problem> problems;
@@ -65,6 +76,8 @@ struct ClusterView {
 
 Result<ClusterView> view_cluster(Client& client, Duration patience);
 
+// As the nodes are to name an archive that the user has named.
+Result<std::string> absolute_place(const std::string& place);
 // Stops the archive at once, whatever it lacks.
 Result<> end_archive(Client& client);
 

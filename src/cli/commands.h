@@ -40,6 +40,7 @@ void add_accept_time_command(CLI::App& app);
 void add_upgrade_command(CLI::App& app);
 void add_backup_command(CLI::App& app);
 void add_archive_command(CLI::App& app);
+void add_promote_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_certs_command(CLI::App& app);
 void add_new_command(CLI::App& app);

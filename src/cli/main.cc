@@ -30,6 +30,7 @@ void add_commands(CLI::App& app, char** argv) {
   th::add_upgrade_command(app);
   th::add_backup_command(app);
   th::add_archive_command(app);
+  th::add_promote_command(app);
   th::add_restore_command(app);
   th::add_certs_command(app);
   th::add_node_command(app);

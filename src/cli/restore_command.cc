@@ -9,6 +9,7 @@
 #include "cli/json_client.h"
 #include "cli/missing_claims.h"
 #include "cli/resharding.h"
+#include "cli/standby_command.h"
 #include "ingest/formats/timestamps.h"
 #include "os/net/secret.h"
 #include "os/store/encryption.h"
@@ -30,6 +31,7 @@ struct Arguments {
   std::optional<std::string> time;
   bool check_only = false;
   bool keep_tokens = false;
+  bool follow = false;
 };
 
 // An image that has been read through and found whole.
@@ -247,7 +249,13 @@ void add_restore_command(CLI::App& app) {
   command.add_flag("--check", arguments->check_only, "Only read the backup through, without a cluster");
   command.add_flag("--keep-tokens", arguments->keep_tokens,
                    "Make the backup's tokens work again, even those revoked since");
-  on_run(command, [arguments] { return restore(*arguments); });
+  command
+      .add_flag("--follow", arguments->follow,
+                "Make the cluster a standby, which keeps itself current from the archive")
+      ->excludes("--to", "--check");
+  on_run(command, [arguments] {
+    return arguments->follow ? follow_archive(arguments->client, arguments->folder) : restore(*arguments);
+  });
 }
 
 }  // namespace th

@@ -79,6 +79,12 @@ void print(const ClusterView& view) {
                    : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until), archive->lag / 1.0s));
     if (!archive->from.empty()) fmt::print("Its first time is {}.\n", printable(archive->from));
   }
+  if (const auto& standby = view.standby; standby && !standby->source.empty()) {
+    fmt::print("\nThis is the standby of {}, and {}.\n", printable(standby->source),
+               standby->time.empty() ? "it has no whole state yet"
+                                     : fmt::format("its state is of {}, a lag of {:.1f} s", printable(standby->time),
+                                                   standby->lag / 1.0s));
+  }
   if (!view.sources.empty()) fmt::print("\n");
   for (const FeedReport& feed : view.sources) {
     fmt::print("Table {} {} {}, with a lag of {:.1f} s{}.\n", printable(feed.table),

@@ -114,6 +114,13 @@ bool Cluster::ready() const {
   if (parts_->lease.awaits_declaration()) return false;  // It refuses every token meanwhile.
   return parts_->reporter.ready();
 }
+
+std::int64_t Cluster::standby_time_us() const { return std::max(standby_time_us_, catalog()->standby->cursor.time_us); }
+
+void Cluster::note_standby_time(std::uint64_t version, std::int64_t time_us) {
+  if (catalog()->version >= version) standby_time_us_ = time_us;
+}
+
 bool Cluster::cut_off() const { return parts_->contact.cut_off(); }
 void Cluster::set_warm(bool warm) { parts_->steward.set_warm(warm); }
 void Cluster::set_loading(bool loading) { parts_->steward.set_loading(loading); }

@@ -30,6 +30,10 @@ class Cluster {
   // Never null.
   const std::shared_ptr<const Catalog>& catalog() const;
   void on_catalog(Task listener);
+  // A standby has all that its primary had acknowledged by this time, if one goes by this copy of the catalog.
+  std::int64_t standby_time_us() const;
+  // That holds from this version of the catalog on.
+  void note_standby_time(std::uint64_t version, std::int64_t time_us);
   // Brings the copy up to all that was committed before now, for a name or token that it lacks. Concurrent refreshes
   // share their work. Fails with a retryable error after `timeout`.
   void refresh(Duration timeout, Done<> done);
@@ -89,6 +93,7 @@ class Cluster {
   struct Parts;
   explicit Cluster(std::unique_ptr<Parts> parts);
   std::unique_ptr<Parts> parts_;
+  std::int64_t standby_time_us_ = 0;
 };
 
 }  // namespace th

@@ -2,6 +2,7 @@
 
 #include "api/backup_protocol.h"
 #include "archive/archiver.h"
+#include "archive/standby/keeper.h"
 #include "base/log.h"
 #include "call/coordinator.h"
 #include "call/relay.h"
@@ -103,7 +104,11 @@ struct Node::Parts {
   Coordinator coordinator{env, bus, replicas, cluster, artifacts, waves};
   Calls calls{env, bus, cluster, artifacts, coordinator};
   archive::Archiver archiver{{env, bus, replicas, cluster}, deployer.blobs(), open_archive};
-  Api api{env, bus, replicas, cluster, calls, deployer, archiver, api_options};
+  archive::StandbyKeeper standby{{env, bus, replicas, cluster},
+                                 deployer,
+                                 std::bind_front(&archive::Archiver::open, &archiver),
+                                 [this](Done<Unheard> done) { api.purge(std::move(done)); }};
+  Api api{env, bus, replicas, cluster, calls, deployer, archiver, standby, api_options};
   Door door{api};
 
   // Stored sums are made ahead of a change of leader and of a swap, and obey a purge.
@@ -154,7 +159,7 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->keep_sums();
   parts_->cluster.on_inspection([this](NodeReport& report) {
-    report.archive = parts_->archiver.report();
+    report.archive = parts_->archiver.report().or_else([this] { return parts_->standby.report(); });
     report.feeds = report_feeds(parts_->env, parts_->replicas, *parts_->cluster.catalog());
     report.calls = parts_->api.recent_calls();
     report.unloadable = parts_->artifacts.unloadable();

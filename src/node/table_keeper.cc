@@ -47,7 +47,7 @@ bool TableKeeper::note_swaps(const PartitionVersion& stored) {
 
 void TableKeeper::compare(GroupId group) {
   const Catalog& catalog = *cluster_.catalog();
-  if (kind_of(group) != GroupKind::partition || !replicas_.leads(group)) return;
+  if (kind_of(group) != GroupKind::partition || !replicas_.leads(group) || catalog.is_standby()) return;
   const auto partition = std::static_pointer_cast<Partition>(replicas_.machine(group));
   if (!partition) return;
   const auto stored = partition->version();

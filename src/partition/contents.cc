@@ -387,6 +387,14 @@ Result<> Contents::age(const AgeWrites& step) {
 }
 
 Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
+  const bool keeps_rows = std::holds_alternative<AskDefinition>(command) ||
+                          std::holds_alternative<HoldState>(command) || std::holds_alternative<AgeWrites>(command);
+  if (step_count::is_closed(restored.steps) && !keeps_rows && !std::holds_alternative<RestoreStep>(command))
+    return encode(Outcome(group_closed()));
+  return replay(command, index);
+}
+
+Result<Bytes> Contents::replay(const PartitionCommand& command, LogIndex index) {
   using Applied = Result<Bytes>;
   return std::visit(
       Overloaded{

@@ -57,6 +57,8 @@ struct Contents {
 
   // Returns the encoded outcome. An error is a local fault.
   Result<Bytes> apply(const PartitionCommand& command, LogIndex index);
+  // The same for a command of another cluster's log, which also applies while the partition is closed.
+  Result<Bytes> replay(const PartitionCommand& command, LogIndex index);
   Result<WriteOutcome> put_table(const PutTable& put);
   Result<> age(const AgeWrites& step);
 

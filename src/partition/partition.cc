@@ -104,6 +104,11 @@ std::shared_ptr<const PartitionVersion> Partition::version() const {
 void Partition::publish() {
   auto next = std::make_shared<PartitionVersion>();
   next->index_ = applied_;
+  // Each fill of a standby replaces them.
+  if (version_ && step_count::fill_of(version_->restored_steps_) != step_count::fill_of(contents_->restored.steps)) {
+    dropped_ = nullptr;
+    contents_->tables.touch_all();
+  }
   const bool has_same_contents = dropped_ != nullptr;
   if (has_same_contents) next->groups_ = version_->groups_;
   next->renew_groups(*contents_);
@@ -114,6 +119,7 @@ void Partition::publish() {
   next->dropped_ = dropped_;
   next->write_id_bytes_ = contents_->writes.size_bytes();
   next->remembers_writes_ = !contents_->writes.empty() || !contents_->deleted.empty();
+  next->restored_steps_ = contents_->restored.steps;
   next->is_held_ = !contents_->holds.empty();
   next->limits_ = &upkeep_->env().limits;
   std::shared_ptr<const PartitionVersion> swapped = std::move(next);

@@ -76,6 +76,7 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   std::uint64_t write_id_bytes_ = 0;
   bool remembers_writes_ = false;
   bool is_held_ = false;
+  std::uint64_t restored_steps_ = 0;
   const Limits* limits_ = nullptr;
   std::shared_ptr<const std::set<TableId>> dropped_;
 };

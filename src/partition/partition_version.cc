@@ -37,6 +37,8 @@ Result<const rows::TableVersion*> PartitionVersion::require(TableId table) const
 }
 
 Result<> PartitionVersion::check_whole(TableId table) const {
+  if (step_count::is_filling(restored_steps_))
+    return fail(Code::unavailable, "restoring", "this standby is being filled from its archive");
   const TableGroup* const group = group_of(table);
   if (group == nullptr || !contains(group->half_copied, table)) return {};
   return fail(Code::unavailable, "table_copying",

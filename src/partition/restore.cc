@@ -49,40 +49,51 @@ bool is_described(std::string_view block, const rows::BlockSummary& summary) {
 
 class Cutter {
  public:
-  Cutter(ObjectStore& store, const std::string& folder, Step first, StepSink& sink)
-      : store_(store), folder_(folder), step_(std::move(first)), sink_(sink) {}
+  Cutter(ObjectStore& store, std::string folder, Step first)
+      : store_(&store), folder_(std::move(folder)), step_(std::move(first)) {}
 
-  Result<> add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {},
-               Owner owner = Owner::table) {
-    // Checked whole before any of it is sent, since a group cannot give back the start of a block.
-    const std::string path = folder_ + "/" + record.file_name;
-    const Bytes block = TH_TRY(store_.get(path));
-    if (!is_described(block, record.summary)) return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
-    std::ignore = TH_TRY(rows::parse_head(block.substr(0, record.summary.head_bytes), record.summary));
-    for (std::uint64_t offset = 0; offset < block.size();) {
-      if (step_bytes_ == RestoreStep::kUsualBytes) TH_TRY(flush());
-      const std::uint64_t size = std::min(block.size() - offset, RestoreStep::kUsualBytes - step_bytes_);
-      step_.pieces.emplace_back(table, block.substr(offset, size));
-      offset += size;
-      step_bytes_ += size;
-    }
-    step_.pieces.back().completes = record;
-    step_.pieces.back().last_place = last_place;
-    step_.pieces.back().owner = owner;
-    return {};
+  void add(TableId table, const BlockRecord& record, std::optional<std::int64_t> last_place = {},
+           Owner owner = Owner::table) {
+    blocks_.push_back({.table = table, .completes = record, .last_place = last_place, .owner = owner});
   }
 
-  Result<> flush() {
-    step_bytes_ = 0;
-    return sink_(encode(std::exchange(step_, {})));
+  Result<bool> operator()(StepSink& sink) {
+    const bool has_more = next_ < blocks_.size();
+    TH_TRY(has_more ? cut(std::move(blocks_[next_++]), sink) : flush(sink));
+    return has_more;
   }
 
  private:
-  ObjectStore& store_;
-  const std::string& folder_;
+  Result<> cut(BlockPiece last, StepSink& sink) {
+    // Checked whole before any of it is sent, since a group cannot give back the start of a block.
+    const BlockRecord& record = last.completes.value();
+    const std::string path = folder_ + "/" + record.file_name;
+    const Bytes block = TH_TRY(store_->get(path));
+    if (!is_described(block, record.summary)) return fail(Code::corrupt, "checksum", "{} has the wrong checksum", path);
+    std::ignore = TH_TRY(rows::parse_head(block.substr(0, record.summary.head_bytes), record.summary));
+    for (std::uint64_t offset = 0; offset < block.size();) {
+      if (step_bytes_ == RestoreStep::kUsualBytes) TH_TRY(flush(sink));
+      const std::uint64_t size = std::min(block.size() - offset, RestoreStep::kUsualBytes - step_bytes_);
+      step_.pieces.emplace_back(last.table, block.substr(offset, size));
+      offset += size;
+      step_bytes_ += size;
+    }
+    last.bytes = std::move(step_.pieces.back().bytes);
+    step_.pieces.back() = std::move(last);
+    return {};
+  }
+
+  Result<> flush(StepSink& sink) {
+    step_bytes_ = 0;
+    return sink(encode(std::exchange(step_, {})));
+  }
+
+  ObjectStore* store_;
+  std::string folder_;
+  std::vector<BlockPiece> blocks_;  // The last piece of each, without its bytes.
+  std::size_t next_ = 0;
   Step step_;
   std::uint64_t step_bytes_ = 0;
-  StepSink& sink_;
 };
 
 // Null if the partition lacks that table.
@@ -138,7 +149,7 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
   return {};
 }
 
-Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::* field, StepSink& sink) {
+Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::*field, StepSink& sink) {
   constexpr std::size_t kIdsInAStep = 16384;
   while (!ids.empty()) {
     const auto some = ids.first(std::min(ids.size(), kIdsInAStep));
@@ -189,9 +200,18 @@ Result<> replay(Contents& contents, const std::vector<PartitionCommand>& command
     if (const auto* ageing = std::get_if<AgeWrites>(&command)) {
       TH_TRY(contents.age(*ageing));
     } else {
-      std::ignore = TH_TRY(contents.apply(command, index));
+      std::ignore = TH_TRY(contents.replay(command, index));
     }
   }
+  return {};
+}
+
+// A standby is filled again. An error is a local fault.
+Result<> forget_all(Contents& contents) {
+  Contents empty = TH_TRY(load_contents({}, contents.home, contents.shapes));
+  empty.restored.steps = contents.restored.steps;
+  contents.for_each_table([](rows::Table& table) { table.retire(); });
+  contents = std::move(empty);
   return {};
 }
 
@@ -213,6 +233,12 @@ Result<Manifest> read_saved_manifest(ObjectStore& store, const std::string& fold
 
 Result<> cut_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
                        std::optional<LogIndex> began, StepSink& sink) {
+  StepCutter cutter = TH_TRY(open_partition(store, folder, checkpoint, began));
+  return cut_all(cutter, sink);
+}
+
+Result<StepCutter> open_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
+                                  std::optional<LogIndex> began) {
   const Manifest manifest = TH_TRY(read_saved_manifest(store, folder, checkpoint));
   Step first{.write_clock_us = manifest.write_clock_us,
              .place_offset = manifest.restored.place_of(checkpoint.index),
@@ -227,19 +253,17 @@ Result<> cut_partition(ObjectStore& store, const std::string& folder, const Chec
   }
   first.start->with_plain_rows.set(2, std::move(with_plain_rows));
   first.start->emptied.set(2, std::move(emptied));
-  Cutter cutter(store, folder, std::move(first), sink);
+  Cutter cutter(store, folder, std::move(first));
   for (const TableRecord& table : manifest.tables) {
-    for (const BlockRecord& block : table.blocks) TH_TRY(cutter.add(table.id, block));
-    for (const BlockRecord& block : table.old_claims) TH_TRY(cutter.add(table.id, block, {}, Owner::old_claims));
-    for (const BlockRecord& block : table.sources) TH_TRY(cutter.add(table.id, block, {}, Owner::sources));
+    for (const BlockRecord& block : table.blocks) cutter.add(table.id, block);
+    for (const BlockRecord& block : table.old_claims) cutter.add(table.id, block, {}, Owner::old_claims);
+    for (const BlockRecord& block : table.sources) cutter.add(table.id, block, {}, Owner::sources);
   }
-  for (const BlockRecord& block : manifest.unkeyed_writes)
-    TH_TRY(cutter.add(TableId(), block, {}, Owner::unkeyed_writes));
+  for (const BlockRecord& block : manifest.unkeyed_writes) cutter.add(TableId(), block, {}, Owner::unkeyed_writes);
   const auto last_place = began.transform([&](LogIndex index) { return manifest.restored.place_of(index); });
-  for (const BlockRecord& block : manifest.keyed_writes) TH_TRY(cutter.add(TableId(), block, last_place));
-  for (const BlockRecord& block : manifest.deleted_versions)
-    TH_TRY(cutter.add(TableId(), block, {}, Owner::deleted_versions));
-  return cutter.flush();
+  for (const BlockRecord& block : manifest.keyed_writes) cutter.add(TableId(), block, last_place);
+  for (const BlockRecord& block : manifest.deleted_versions) cutter.add(TableId(), block, {}, Owner::deleted_versions);
+  return StepCutter(std::move(cutter));
 }
 
 Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::vector<TableId> with_plain_rows,
@@ -289,6 +313,7 @@ Result<Bytes> apply_restore_step(Contents& contents, const RestoreStep& step, Lo
   Bytes outcome = apply_step<Step>(step, contents.restored.steps, [&](Step body) -> Result<> {
     const std::vector<PartitionCommand> commands =
         body.final_tables ? changes_to(contents, *body.final_tables) : TH_TRY(decode_commands(body.commands));
+    if (body.start && !step.leap.is_left_out()) replayed = forget_all(contents);
     // All but the pieces is harmless to repeat, and only in the first step.
     if (body.place_offset) contents.restored.place_offset = std::clamp<std::int64_t>(*body.place_offset, 0, 1LL << 60);
     if (body.write_clock_us) contents.writes.set_clock(std::clamp<std::int64_t>(*body.write_clock_us, 0, 1LL << 60));
@@ -298,7 +323,7 @@ Result<Bytes> apply_restore_step(Contents& contents, const RestoreStep& step, Lo
     for (const WriteId& write : body.empty_writes) contents.writes.remember(write, no_rows, 0);
     for (const WriteId& write : body.reserved_writes) contents.writes.reserve(write);
     if (body.start) start_replay(contents, *body.start);
-    if (body.moved) replayed = TH_TRY(take_rows(contents, *body.moved));
+    if (replayed && body.moved) replayed = TH_TRY(take_rows(contents, *body.moved));
     if (replayed) replayed = replay(contents, commands, index);
     if (body.final_tables) end_replay(contents);
     return {};

@@ -16,6 +16,9 @@ enum class Owner : std::uint8_t { table, old_claims, deleted_versions, sources, 
 // out: a backup of format 4 has only parts of those writes, and a repeat must store the rest.
 Result<> cut_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
                        std::optional<LogIndex> began, StepSink& sink);
+// The same, a block at a time. The store outlives it.
+Result<StepCutter> open_partition(ObjectStore& store, const std::string& folder, const Checkpoint& checkpoint,
+                                  std::optional<LogIndex> began = {});
 // In place of those, for a cluster with another number of partitions: a first step, and then rows whose keys are new.
 Result<> cut_opening(std::vector<PutTable> tables, std::vector<TableId> dropped, std::vector<TableId> with_plain_rows,
                      std::map<TableId, Emptied> emptied, std::int64_t write_clock_us, StepSink& sink);

@@ -27,6 +27,9 @@ struct RestoredRecords {
 // Holds one file at a time, and blocks.
 Result<Term> cut_results(ObjectStore& store, const std::string& folder, GroupId group, const Checkpoint& checkpoint,
                          StepSink& sink);
+// The same, a file at a time. `newest` is set at the end. It and the store outlive the cutter.
+Result<StepCutter> open_results(ObjectStore& store, const std::string& folder, GroupId group,
+                                const Checkpoint& checkpoint, Term& newest);
 Result<Term> cut_commands(std::vector<Bytes> commands, StepSink& sink);
 Result<> cut_ending(StepSink& sink);
 

@@ -101,6 +101,7 @@ class ResultStore::Batch {
     progress.command_sum = checksum(command.bytes);
     epoch_ = command.epoch;
     if (const auto* const step = std::get_if<RestoreStep>(&decoded)) return take_step(*step);
+    if (step_count::is_closed(progress.restored_steps)) return encode(Result<>(group_closed()));
     // They would change the outcomes of the entries that are yet to be replayed.
     const bool disturbs = std::holds_alternative<AgeResults>(decoded) || std::holds_alternative<RaiseFloor>(decoded);
     return progress.replaying && disturbs ? Bytes() : run(std::move(decoded));

@@ -335,7 +335,12 @@ class Client:
             short = len(path) <= _LONGEST_REPEATED_PATH
             headers["Tallyhost-Path"] = path if short else hashlib.sha256(path.encode()).hexdigest()
         timeout_s = deadline_ms / 1000 + _GRACE_S
-        return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
+        try:
+            return self._request(method, f"/services/{route}", None, body, _key_or_new(key), headers, timeout_s)
+        except Refused as refusal:
+            if refusal.reason != "standby" or key is not None:
+                raise
+        return self._request(method, f"/services/{route}", None, body, None, headers, timeout_s)
 
     def query(
         self,

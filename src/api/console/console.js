@@ -140,7 +140,13 @@ function showRanks({ nodes, partitions }) {
   }
 }
 
-function showArchive({ archive }) {
+function showStandby({ source, state, lag_us, time, trouble }) {
+  const row = [source, trouble || state, duration(lag_us === null ? null : lag_us / 1e6), time ?? "–"];
+  find("#archive").replaceChildren(table(["Standby of", "State", "Lag", "As of"], [row]));
+}
+
+function showArchive({ archive, standby }) {
+  if (standby?.source) return showStandby(standby);
   const rows = (archive ? [archive] : []).map(({ destination, lag_us, from, until, encrypted, following, trouble }) => [
     destination,
     trouble || (following ? "current" : "taking a base"),

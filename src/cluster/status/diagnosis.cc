@@ -54,7 +54,7 @@ class Examiner {
       : catalog_(catalog), report_(report), limits_(limits) {}
 
   std::vector<Problem> run() && {
-    if (catalog_.restoring) {
+    if (catalog_.restoring && !catalog_.is_standby()) {
       add("critical", fmt::format("The restore of backup {} is not finished", catalog_.restoring->backup),
           "Requests are refused until it is. If it was cut short, run tallyhost restore again.");
     }
