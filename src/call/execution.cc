@@ -626,9 +626,6 @@ std::shared_ptr<const ResultStore> Execution::store() const {
   return std::static_pointer_cast<const ResultStore>(parts_.replicas.machine(setup_.id.group));
 }
 
-// A query without a table has run no function.
-Digest Execution::artifact() const { return scope_.version != nullptr ? scope_.version->artifact : query::hash_of(""); }
-
 std::uint32_t Execution::lap() {
   const Instant start = std::exchange(lap_start_, env_.loop.now());
   return static_cast<std::uint32_t>((lap_start_ - start).count());

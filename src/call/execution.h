@@ -116,7 +116,6 @@ class Execution : public std::enable_shared_from_this<Execution> {
   void finish(Result<StoredResult> result);
   void on_deadline();
   std::shared_ptr<const ResultStore> store() const;
-  Digest artifact() const;
   std::uint32_t lap();
 
   // Wraps a callback so that it keeps this alive, and does nothing once the call has ended.

@@ -1,6 +1,7 @@
 #include "archive/standby/follower.h"
 
 #include "archive/image.h"
+#include "base/check.h"
 #include "base/log.h"
 #include "catalog/standby.h"
 #include "results/restore.h"
