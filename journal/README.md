@@ -140,6 +140,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) | keeping a copied cluster out of the original's archive | Current |
 | [stages-in-copies-and-purges.md](stages-in-copies-and-purges.md) | stages in backups, archives and purges | Current |
 | [status-without-a-lease.md](status-without-a-lease.md) | which tokens open the status while the catalog has no leader | Current |
+| [standby.md](standby.md) | a second cluster that follows the archive, and its promotion | Current |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster | Current, but for sending writes again: see [archive.md](archive.md) |
 | [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore | Replaced by [archive.md](archive.md) |
 | [backup-holds.md](backup-holds.md) | saving each partition as it was at a backup's start | Replaced by [archive.md](archive.md) |
