@@ -92,7 +92,8 @@ void BlockCache::admit(std::weak_ptr<const Block> block) {
 
 void BlockCache::admit(const Block& block, PartId part, std::size_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  Queue& queue = part.kind == PartKind::map ? maps_ : part.kind == PartKind::group ? groups_ : on_trial_;
+  const bool is_of_a_cut = part.kind == PartKind::group || part.kind == PartKind::sums;
+  Queue& queue = part.kind == PartKind::map ? maps_ : is_of_a_cut ? groups_ : on_trial_;
   queue.push({block.weak_from_this(), part, size_bytes});
 }
 

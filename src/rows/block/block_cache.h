@@ -26,7 +26,7 @@ class Block;
 //     leave no marks, since those that go through a table side by side read each page many times and then never again.
 //   - CachedBlocks are settled, and so is a page that ends its trial with a mark.
 //   - Maps of strips are small and dear to make, so they keep up to an eighth of the cache whatever else happens.
-//   - So do groups of rows, which come in only when a second call wants them.
+//   - So do groups of rows and their sums, which come in only when a second call wants them.
 // Safe from any thread.
 class BlockCache {
  public:
@@ -41,6 +41,8 @@ class BlockCache {
   bool was_wanted(std::uint64_t name) const {
     return wanted_[name % wanted_.size()].load(std::memory_order_relaxed) == name >> 32;
   }
+  // Both at once.
+  bool is_wanted_again(std::uint64_t name) { return was_wanted(name) || (note_wanted(name), false); }
   // Counts memory, and evicts if there is too much.
   void charge(std::uint64_t size_bytes);
   void refund(std::uint64_t size_bytes);
@@ -95,7 +97,7 @@ class BlockCache {
   Queue settled_;
   Queue maps_;
   Queue groups_;
-  std::array<std::atomic<std::uint32_t>, 4096> wanted_{};
+  std::array<std::atomic<std::uint32_t>, 8192> wanted_{};
   std::uint64_t tried_bytes_ = 0;  // Of the pages whose trial ended since the settled entries were last due for review.
   std::size_t reviews_due_ = 0;
   OpenFiles open_files_;

@@ -134,7 +134,13 @@ Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64
   Page strip = find(id);
   if (!strip && misses_ == nullptr && block_.count_read_cut() == kCutsToReadAllOrders)
     std::ignore = TH_TRY(read_column(position));
-  if (!strip) strip = keep(id, TH_TRY(read_strip(position, after - 1)));
+  if (!strip) {
+    OwnedColumn read = TH_TRY(read_strip(position, after - 1));
+    // To make room for it takes a third as long as to read it.
+    strip = misses_ == nullptr || block_.cache().is_wanted_again(mix_key(~block_.summary().sum, after))
+                ? keep(id, std::move(read))
+                : std::make_shared<const OwnedColumn>(std::move(read));
+  }
   const Run rows = rows_of({after - 1, after});
   const Range bounds{firsts[after - 1], after < firsts.size() ? firsts[after] : block_.summary().order.max};
   const Packed& orders = strip->view().values;

@@ -59,6 +59,8 @@ Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::
   const rows::TableVersion& table = *tables_[shard];
   TH_TRY(edges_.enter(table));
   WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Edges::locate, &edges_)));
+  for (const WindowPlan::Span& span : is_opening_ ? std::span<WindowPlan::Span>() : std::span(plan.spans))
+    SeriesReader::prefetch(*span.series, span.summed);
   for (const WindowPlan::Edge& edge : plan.edges) add_edge(shard, edge);
   add_edge(shard, {.block = nullptr, .orders = window_, .role = Role::live});  // The memory table.
   charge(shard);
@@ -92,7 +94,7 @@ Result<> Reading::read_spans(std::size_t shard) {
     } else if (large_ && span.role == Role::subtracted) {
       rows -= TH_TRY(reader_->add(*span.series, span.summed, 1, removed_, nullptr));
     } else {
-      rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops));
+      rows += TH_TRY(reader_->add(*span.series, span.summed, sign_of(span.role), sums_, tops, span.part->block));
     }
   }
   charge(shard);

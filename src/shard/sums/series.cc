@@ -4,7 +4,9 @@
 
 #include <map>
 
+#include "base/check.h"
 #include "base/hash.h"
+#include "rows/block/block_cache.h"
 
 namespace th::sums {
 namespace {
@@ -55,6 +57,12 @@ void append_ints(Bytes& out, std::uint8_t width, std::span<const std::uint32_t> 
 void seal(std::span<char> piece, std::uint64_t seed, std::uint32_t number) {
   const std::uint64_t sum = checksum(std::string_view(piece).substr(kChecksumBytes), seed + number);
   std::memcpy(piece.data(), &sum, sizeof sum);
+}
+
+// The offset and size of the record of so many members.
+std::pair<std::uint64_t, std::uint32_t> extent_of(const SeriesPlace& place, std::uint32_t members) {
+  if (members == place.members) return {place.last_offset, place.last_bytes};
+  return {place.first_offset + std::uint64_t{members - 1} * place.stride_bytes, place.record_bytes};
 }
 
 void append_head(Bytes& out, std::int64_t rows) {
@@ -277,12 +285,30 @@ Result<SeriesReader::Piece> SeriesReader::read_sealed(const Series& series, std:
   return content;
 }
 
-Result<SeriesReader::Piece> SeriesReader::record_of(const Series& series, std::uint32_t members) {
-  const SeriesPlace& place = series.place;
-  const bool is_last = members == place.members;
-  const std::uint64_t offset =
-      is_last ? place.last_offset : place.first_offset + std::uint64_t{members - 1} * place.stride_bytes;
-  return read_sealed(series, offset, is_last ? place.last_bytes : place.record_bytes, members, buffer_);
+void SeriesReader::prefetch(const Series& series, rows::Run members) {
+  constexpr std::uint32_t kFirstBytes = 256;  // The CPU then follows by itself.
+  const std::string_view image = series.file->image_;
+  for (const std::uint32_t number : {members.begin, members.end}) {
+    const auto [offset, size_bytes] = extent_of(series.place, number);
+    if (number > 0 && offset < image.size()) rows::prefetch(&image[offset], std::min(size_bytes, kFirstBytes));
+  }
+}
+
+Result<SeriesReader::Piece> SeriesReader::record_of(const Series& series, std::uint32_t members,
+                                                    const rows::Block* block) {
+  const auto [offset, size_bytes] = extent_of(series.place, members);
+  if (block == nullptr || series.file->has_image() || offset > UINT32_MAX)
+    return read_sealed(series, offset, size_bytes, members, buffer_);
+  const rows::PartId id{rows::PartKind::sums, series.file->id(), static_cast<std::uint32_t>(offset)};
+  cached_ = block->find<Bytes>(id);
+  if (cached_) {
+    TH_PROBE("sums.record_cached");
+    return *cached_;
+  }
+  const Piece record = TH_TRY(read_sealed(series, offset, size_bytes, members, buffer_));
+  if (record && block->cache().is_wanted_again(rows::mix_key(series.place.seed, members)))
+    block->keep(id, Bytes(*record), record->size() + rows::kPartBytes);
+  return record;
 }
 
 Result<SeriesReader::Piece> SeriesReader::read_legend(const Series& series) {
@@ -305,11 +331,11 @@ Result<const Legend*> SeriesReader::legend_of(const Series& series) {
 }
 
 Result<std::int64_t> SeriesReader::add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums,
-                                              TopCells* tops) {
+                                              TopCells* tops, const rows::Block* block) {
   if (members == 0) return 0;
   const SeriesPlace& place = series.place;
   const Legend* const legend = TH_TRY(legend_of(series));
-  const Piece record = TH_TRY(record_of(series, members));
+  const Piece record = TH_TRY(record_of(series, members, block));
   if (!record || legend == nullptr) return 0;
   const std::size_t sums_begin = kRecordHeadBytes - kChecksumBytes;
   const std::size_t sums_bytes = legend->sums.size() * place.sum_width;
@@ -330,10 +356,10 @@ Result<std::int64_t> SeriesReader::add_prefix(const Series& series, std::uint32_
 }
 
 Result<std::int64_t> SeriesReader::add(const Series& series, rows::Run members, int sign, SumCells& sums,
-                                       TopCells* tops) {
+                                       TopCells* tops, const rows::Block* block) {
   if (std::max(members.begin, members.end) > series.place.members) return damaged(series);
-  const std::int64_t rows = TH_TRY(add_prefix(series, members.end, sign, sums, tops));
-  return rows + TH_TRY(add_prefix(series, members.begin, -sign, sums, tops));
+  const std::int64_t rows = TH_TRY(add_prefix(series, members.end, sign, sums, tops, block));
+  return rows + TH_TRY(add_prefix(series, members.begin, -sign, sums, tops, block));
 }
 
 Result<std::int64_t> SeriesReader::add(const Series& series, rows::Run members, LargeSums& sums) {

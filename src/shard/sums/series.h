@@ -4,6 +4,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "rows/block/block.h"
 #include "rows/block/misses.h"
 #include "rows/column/packed.h"
 #include "shard/sums/cells.h"
@@ -115,7 +116,11 @@ class SeriesReader {
       : cells_(cells), files_(files), misses_(misses) {}
 
   // Adds or subtracts the record `end` less the record `begin`, and returns its rows. `tops` may be null.
-  Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops);
+  // If the series' block is given, the row cache keeps the records that a second order wants.
+  Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops,
+                           const rows::Block* block = nullptr);
+  // A hint to the CPU, some microseconds before that.
+  static void prefetch(const Series& series, rows::Run members);
   // The same for a large series. All calls have the same sums.
   Result<std::int64_t> add(const Series& series, rows::Run members, LargeSums& sums);
   // The table lies in `buffer`. It is empty after a miss.
@@ -126,8 +131,8 @@ class SeriesReader {
 
  private:
   Result<std::int64_t> add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums,
-                                  TopCells* tops);
-  Result<Piece> record_of(const Series& series, std::uint32_t members);
+                                  TopCells* tops, const rows::Block* block);
+  Result<Piece> record_of(const Series& series, std::uint32_t members, const rows::Block* block = nullptr);
   Result<Piece> read_legend(const Series& series);
   Result<const Legend*> legend_of(const Series& series);
   Result<Piece> read_sealed(const Series& series, std::uint64_t offset, std::uint32_t size_bytes, std::uint32_t number,
@@ -141,6 +146,7 @@ class SeriesReader {
   absl::node_hash_map<std::uint64_t, Legend> legends_;  // By checksum.
   std::optional<std::uint64_t> large_legend_;           // The checksum of the last one.
   Bytes buffer_;
+  std::shared_ptr<const Bytes> cached_;  // The latest record from the row cache.
 };
 
 }  // namespace th::sums

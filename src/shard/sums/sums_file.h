@@ -34,6 +34,8 @@ class SumsFile {
   bool has_image() const { return image_.size() == size_bytes_; }
   std::uint64_t number() const { return number_; }
   std::uint64_t size_bytes() const { return size_bytes_; }
+  // Another one for each object.
+  std::uint32_t id() const { return id_; }
   // Once a read has failed. Its series then count as missing, and are made again.
   bool is_damaged() const { return is_damaged_.load(std::memory_order_relaxed); }
   // All of it is about to be read.
@@ -46,8 +48,11 @@ class SumsFile {
  private:
   friend class SeriesReader;
 
-  // A read of an image needs only the first three.
+  static inline std::atomic<std::uint32_t> last_id_ = 0;
+
+  // A read from memory needs only the first four.
   mutable std::atomic<bool> is_damaged_ = false;
+  const std::uint32_t id_ = ++last_id_;
   const std::uint64_t size_bytes_;
   const Bytes image_;
   Env* const env_ = nullptr;

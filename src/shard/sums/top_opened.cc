@@ -1,5 +1,7 @@
 #include "shard/sums/top_opened.h"
 
+#include "partial/column_loops.h"
+
 namespace th::sums {
 namespace {
 
@@ -17,10 +19,49 @@ std::int64_t* OpenedKeys::sums_of(std::uint32_t number) {
   return &sums_[number * width()];
 }
 
+// The entries of open buckets are listed without a branch, and their keys are then looked up together.
+template <class KeyAt, class ValueAt>
+Result<> OpenedKeys::add_integers(rows::Run entries, KeyAt key_at, ValueAt value_at, int sign, const OpenBuckets& open) {
+  constexpr std::uint32_t kBatch = 1024;
+  std::array<std::uint32_t, kBatch> chosen;
+  std::array<std::int64_t, kBatch> keys;
+  std::array<std::uint32_t, kBatch> numbers;
+  const std::uint8_t* const is_open = open.by_bucket.data();
+  const std::uint32_t bits = open.bits;
+  bool fits = true;
+  for (; entries.size() > 0; entries.begin = entries.first(kBatch).end) {
+    std::size_t count = 0;
+    for (auto [entry, end] = entries.first(kBatch); entry < end; ++entry) {
+      chosen[count] = entry;
+      count += is_open[bucket_of(static_cast<std::int64_t>(key_at(entry)), bits)] != 0 ? 1 : 0;
+    }
+    if (count == 0) continue;
+    for (std::size_t at = 0; at < count; ++at) keys[at] = static_cast<std::int64_t>(key_at(chosen[at]));
+    keys_.insert(std::span(keys).first(count), std::span(numbers).first(count));
+    sums_.resize(keys_.size() * width());
+    for (std::size_t at = 0; at < count; ++at) {
+      std::int64_t* const sums = &sums_[numbers[at] * width()];
+      for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
+        fits &= add_to(sums[measure], value_at(measure, chosen[at]), sign);
+      sums[top_->measures] += sign;
+    }
+  }
+  return fits ? Result<>() : beyond_64_bits();
+}
+
 Result<> OpenedKeys::add(const Emitted& emitted, int sign, const OpenBuckets& open) {
   std::array<std::uint32_t, Emitted::kMostRows> numbers;
   const std::span<const std::int64_t> keys = emitted.keys[top_->tally];
   const std::size_t repeated = emitted.repeated.empty() ? 0 : emitted.repeated[top_->tally];
+  const auto measures = emitted.measures.subspan(top_->first_measure, top_->measures);
+  const auto has_one_each = [&](const EmittedValues& each) {
+    return each.values.size() == keys.size() && count_up(each.entries);
+  };
+  if (keys_.kind() == abi::KeyKind::integer && repeated == 0 && std::ranges::all_of(measures, has_one_each)) {
+    return add_integers(
+        {0, static_cast<std::uint32_t>(keys.size())}, [keys](std::size_t at) { return keys[at]; },
+        [measures](std::size_t measure, std::size_t at) { return measures[measure].values[at]; }, sign, open);
+  }
   std::size_t entry = 0;
   const auto enter = [&](auto key, std::int64_t id) {
     numbers[entry] = open.has(id) ? keys_.insert(key) : kClosed;
@@ -57,20 +98,20 @@ Result<> OpenedKeys::add(const Emitted& emitted, int sign, const OpenBuckets& op
 }
 
 Result<> OpenedKeys::add(const abi::TallyView& entries, rows::Run rows, int sign, const OpenBuckets& open) {
+  const auto value_at = [&](std::size_t measure, std::size_t row) { return entries.columns[measure].values.narrow(row); };
+  if (keys_.kind() == abi::KeyKind::integer) {
+    Result<> added;
+    entries.keys.visit([&](auto key_at) { added = add_integers(rows, key_at, value_at, sign, open); });
+    return added;
+  }
   bool fits = true;
-  const auto enter = [&](std::uint32_t number, std::uint32_t row) {
-    std::int64_t* const sums = sums_of(number);
+  for (std::uint32_t row = rows.begin; row < rows.end; ++row) {
+    const std::string_view key = entries.bytes_key(row);
+    if (!open.has(id_of(key))) continue;
+    std::int64_t* const sums = sums_of(keys_.insert(key));
     for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
-      fits &= add_to(sums[measure], entries.columns[measure].values.narrow(row), sign);
+      fits &= add_to(sums[measure], value_at(measure, row), sign);
     sums[top_->measures] += sign;
-  };
-  entries.keys.visit([&](auto key_at) {
-    for (std::uint32_t row = rows.begin; row < rows.end && keys_.kind() == abi::KeyKind::integer; ++row) {
-      if (const auto key = static_cast<std::int64_t>(key_at(row)); open.has(key)) enter(keys_.insert(key), row);
-    }
-  });
-  for (std::uint32_t row = rows.begin; row < rows.end && keys_.kind() == abi::KeyKind::bytes; ++row) {
-    if (const std::string_view key = entries.bytes_key(row); open.has(id_of(key))) enter(keys_.insert(key), row);
   }
   return fits ? Result<>() : beyond_64_bits();
 }

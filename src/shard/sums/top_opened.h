@@ -42,6 +42,8 @@ class OpenedKeys {
   std::size_t width() const { return top_->measures + 1; }
   // The pointer lasts until the next key is added.
   std::int64_t* sums_of(std::uint32_t number);
+  template <class KeyAt, class ValueAt>
+  Result<> add_integers(rows::Run entries, KeyAt key_at, ValueAt value_at, int sign, const OpenBuckets& open);
 
   const TopLayout::Top* top_;
   KeySet keys_;
