@@ -1,6 +1,7 @@
 #include "rows/block/block_cache.h"
 
 #include "base/check.h"
+#include "base/contains.h"
 #include "rows/block/cached_block.h"
 
 namespace th::rows {
@@ -11,8 +12,8 @@ namespace {
 constexpr std::uint64_t kTrialOneIn = 4;
 // A map takes 4 KiB, so an eighth of the default cache maps six columns of 600 million rows.
 constexpr std::uint64_t kMapsOneIn = 8;
-// An eighth of the default cache holds 2,500 groups with all the columns of a ledger.
-constexpr std::uint64_t kGroupsOneIn = 8;
+// A quarter of the default cache holds 2,000 groups of a ledger, with their records.
+constexpr std::uint64_t kGroupsOneIn = 4;
 // Settled entries that nothing used while pages of this many times the cache went through make room for those pages,
 // down to half of the cache. That is ten seconds or more of decoding at the default size.
 constexpr std::uint64_t kCachefulsBetweenReviews = 16;
@@ -57,7 +58,7 @@ BlockCache::BlockCache(std::uint64_t capacity_bytes, Metrics& metrics)
 
 std::uint64_t BlockCache::settled_bytes() const {
   const std::uint64_t used = used_bytes_;
-  return used - std::min(used, on_trial_.part_bytes.load());
+  return used - std::min(used, on_trial_.part_bytes + groups_.part_bytes);
 }
 
 void BlockCache::refund(std::uint64_t size_bytes) {
@@ -92,7 +93,7 @@ void BlockCache::admit(std::weak_ptr<const Block> block) {
 
 void BlockCache::admit(const Block& block, PartId part, std::size_t size_bytes) {
   const std::lock_guard lock(mutex_);
-  const bool is_of_a_cut = part.kind == PartKind::group || part.kind == PartKind::sums;
+  const bool is_of_a_cut = contains(std::array{PartKind::group, PartKind::record, PartKind::placed}, part.kind);
   Queue& queue = part.kind == PartKind::map ? maps_ : is_of_a_cut ? groups_ : on_trial_;
   queue.push({block.weak_from_this(), part, size_bytes});
 }
@@ -100,7 +101,7 @@ void BlockCache::admit(const Block& block, PartId part, std::size_t size_bytes) 
 BlockCache::Queue& BlockCache::choose_queue(bool last_resort) {
   if (maps_.part_bytes > capacity_bytes_ / kMapsOneIn) return maps_;
   if (groups_.part_bytes > capacity_bytes_ / kGroupsOneIn) return groups_;
-  if (last_resort || settled_.entries.empty()) return on_trial_;
+  if (last_resort || settled_.entries.empty()) return on_trial_.entries.empty() ? groups_ : on_trial_;
   if (tried_bytes_ > capacity_bytes_ * kCachefulsBetweenReviews) {
     tried_bytes_ = 0;
     reviews_due_ = settled_.entries.size();

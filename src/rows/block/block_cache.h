@@ -26,7 +26,7 @@ class Block;
 //     leave no marks, since those that go through a table side by side read each page many times and then never again.
 //   - CachedBlocks are settled, and so is a page that ends its trial with a mark.
 //   - Maps of strips are small and dear to make, so they keep up to an eighth of the cache whatever else happens.
-//   - So do groups of rows and their sums, which come in only when a second call wants them.
+//   - Groups of rows and their sums keep up to a quarter, and come in only when a second call wants them.
 // Safe from any thread.
 class BlockCache {
  public:

@@ -14,7 +14,8 @@ enum class PartKind : std::uint8_t {
   page,
   strip,      // Of the order column.
   group,      // An OwnedColumn too, of kGroupRows.
-  sums,       // Bytes that stored sums have derived from a few of its rows, or read from their own files.
+  record,     // The Bytes of a record of its stored sums.
+  placed,     // What the rows of a group add to the tops of one function.
   key_ranks,  // A Range for each strip of a column of the primary key.
   dead_keys,  // A DeadKeys::Latest.
 };

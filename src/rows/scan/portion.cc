@@ -6,34 +6,12 @@
 namespace th::rows {
 namespace {
 
-// An edge of a window has at most half a step. Longer portions are parts of scans.
-constexpr std::uint32_t kMostGroups = 4;
-
-Run groups_of(Run rows) { return {rows.begin / kGroupRows, (rows.end - 1) / kGroupRows + 1}; }
-
 bool suits_groups(const Portion& portion) {
-  return portion.window.contains(Range::all()) && groups_of(portion.rows).size() <= kMostGroups;
+  return portion.window.contains(Range::all()) && groups_of(portion.rows).size() <= kMostGroupsOfAnEdge;
 }
 
 std::uint64_t name_of(const Portion& portion) {
   return mix_key(portion.block->summary().sum, groups_of(portion.rows).begin);
-}
-
-// Sets those of `groups` that are null, unless a read misses.
-Result<> load_groups(const Block& block, std::span<const PartId> ids, std::span<std::shared_ptr<const void>> groups,
-                     Misses& misses) {
-  TH_PROBE("rows_group_loaded");
-  BlockReader reader(block, Caching::on, &misses);
-  StoredStrips stored;
-  for (std::size_t at = 0; at < ids.size(); ++at) {
-    // A column that is both read and filtered comes twice.
-    if (!groups[at]) groups[at] = reader.find(ids[at]);
-    if (groups[at]) continue;
-    const Run rows = Run{ids[at].index * kGroupRows, block.summary().rows}.first(kGroupRows);
-    TH_TRY(unless_missed(reader.read_stored(ids[at].column, rows, stored)));
-    if (stored.has(rows)) groups[at] = reader.keep(ids[at], TH_TRY(reader.decode(stored, rows)));
-  }
-  return {};
 }
 
 // False if its rows are to be read from the file, and dropped.
@@ -56,6 +34,22 @@ Result<bool> fetch_groups(Portion& portion, std::span<const std::uint32_t> posit
 }
 
 }  // namespace
+
+Result<> load_groups(const Block& block, std::span<const PartId> ids, std::span<std::shared_ptr<const void>> groups,
+                     Misses& misses) {
+  TH_PROBE("rows_group_loaded");
+  BlockReader reader(block, Caching::on, &misses);
+  StoredStrips stored;
+  for (std::size_t at = 0; at < ids.size(); ++at) {
+    // A column that is both read and filtered comes twice.
+    if (!groups[at]) groups[at] = reader.find(ids[at]);
+    if (groups[at]) continue;
+    const Run rows = rows_of_group(block, ids[at].index);
+    TH_TRY(unless_missed(reader.read_stored(ids[at].column, rows, stored)));
+    if (stored.has(rows)) groups[at] = reader.keep(ids[at], TH_TRY(reader.decode(stored, rows)));
+  }
+  return {};
+}
 
 Result<> Portion::fetch(std::span<const std::uint32_t> positions, Misses& misses) {
   if (block == nullptr) return {};

@@ -9,6 +9,18 @@ namespace th::rows {
 // Where the ends of windows keep falling, the cache holds the rows decoded, in *groups* of this many.
 inline constexpr std::uint32_t kGroupRows = 4 * kStripRows;
 
+// The rows of a group.
+inline Run rows_of_group(const Block& block, std::uint32_t group) {
+  return Run{group * kGroupRows, block.summary().rows}.first(kGroupRows);
+}
+inline Run groups_of(Run rows) { return {rows.begin / kGroupRows, (rows.end - 1) / kGroupRows + 1}; }
+// An edge of a window has at most half a step. Longer portions are parts of scans.
+inline constexpr std::uint32_t kMostGroupsOfAnEdge = 4;
+
+// Puts columns of groups into the cache. It sets those of `groups` that are null, unless a read misses.
+Result<> load_groups(const Block& block, std::span<const PartId> ids, std::span<std::shared_ptr<const void>> groups,
+                     Misses& misses);
+
 // Some rows of one block or memory table, for a scan that knows all its rows before it begins. What it points to
 // outlives it.
 struct Portion {

@@ -10,9 +10,8 @@ namespace {
 
 using Level = Index::Level;
 
-constexpr std::uint64_t kImagesOneIn = 4;
-// Stretches leave the rest to the nodes that every window reads.
-constexpr std::uint64_t kStretchesOneIn = 5;
+// It shrinks with the row cache, while the node is short of memory.
+std::uint64_t most_bytes(const rows::BlockCache& cache) { return cache.capacity_bytes() / 2; }
 
 bool deserves_an_image(const Agenda::Entry& entry) { return entry.level != Level::block || entry.is_apart; }
 
@@ -34,19 +33,16 @@ Images::File first_file(const Node& node, Test passes) {
 
 }  // namespace
 
-bool Images::are_too_large(const rows::BlockCache& cache) const {
-  return *total_bytes_ > cache.capacity_bytes() / kImagesOneIn;
-}
+bool Images::are_too_large(const rows::BlockCache& cache) const { return *total_bytes_ > most_bytes(cache); }
 
 bool Images::has_room(const Agenda::Entry& entry, std::uint64_t size_bytes, const rows::BlockCache& cache) const {
-  return *total_bytes_ + size_bytes <=
-         cache.capacity_bytes() / (entry.level == Level::stretch ? kStretchesOneIn : kImagesOneIn);
+  // Stretches leave an eighth to the nodes that every window reads.
+  return *total_bytes_ + size_bytes <= most_bytes(cache) / 8 * (entry.level == Level::stretch ? 7 : 8);
 }
 
 Images::File Images::offer(File file, Bytes bytes, const Agenda::Entry& entry, const Cache& cache) const {
   if (!deserves_an_image(entry) || !has_room(entry, bytes.size(), *cache)) return file;
-  return std::make_shared<const SumsFile>(*file, std::move(bytes),
-                                          SumsFile::Lease(cache, total_bytes_, file->size_bytes()));
+  return std::make_shared<const SumsFile>(*file, std::move(bytes), SumsFile::Lease(total_bytes_, file->size_bytes()));
 }
 
 // All but those that the agenda's entries deserve, if it is given.

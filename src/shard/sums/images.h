@@ -6,7 +6,7 @@ namespace th::sums {
 
 // Which files of a led partition also lie in memory. Wherever a window ends, it reads the crown, two of a few stretches
 // and the blocks that stand apart, and a read of the page cache costs ten times what the record does. All images of a
-// node take at most a quarter of its row cache. Safe from any thread.
+// node take at most half as much as its row cache. Safe from any thread.
 class Images {
  public:
   using File = std::shared_ptr<const SumsFile>;

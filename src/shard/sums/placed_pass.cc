@@ -137,13 +137,10 @@ class PlacedPass final : EmitSink {
 std::vector<std::uint8_t> make_placed(const Limits& limits, BlockRows& block, std::span<const Wanted> families,
                                       SeriesWriter& writer) {
   const Recipe& any = families[0].recipe;
-  if (any.layout == nullptr || any.layout->cells() == 0 || any.layout->tops().size() != any.stage().tallies.size())
-    return {};
-  std::size_t measures = 0;
-  for (const TopLayout::Top& top : any.layout->tops()) measures += top.measures;
+  if (any.layout == nullptr || !any.layout->has_all_tallies(any.stage().tallies.size())) return {};
   std::uint64_t rows = 0;
   for (const Wanted& family : families) rows += family.rows;
-  if (measures > kMostMeasures || rows < block.rows()) return {};
+  if (any.layout->measures() > kMostMeasures || rows < block.rows()) return {};
   PlacedPass pass(limits, block, families);
   if (!pass.run()) return {};
   TH_PROBE("sums.rows_placed_once");

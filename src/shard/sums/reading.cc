@@ -30,6 +30,8 @@ Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject,
       tallied_(tables.size()),
       charged_until_(env.loop.now()) {
   if (layout != nullptr && !layout->tops().empty()) tops_.emplace(setup, *layout);
+  if (tops_ && PlacedEdges::suits(setup.program->manifest().stages[setup.job.stage], *layout))
+    placed_.emplace(env, setup, subject, *layout, *tables[0]->layout->shape, misses);
   const auto any = std::ranges::find_if(tables, [](const auto* table) { return !table->layout->segments.empty(); });
   if (any != tables.end()) reader_.emplace(cells_, (*any)->layout->segments[0].block->cache().open_files(), &misses);
 }
@@ -55,14 +57,35 @@ void Reading::add_edge(std::size_t shard, const WindowPlan::Edge& edge) {
   tallied.listed_rows += edges_.listed_rows() - listed_rows;
 }
 
+// False if the function has to read it.
+Result<bool> Reading::add_placed(std::size_t shard, WindowPlan::Edge edge) {
+  if (!placed_ || is_opening_) return false;
+  if (!edge.orders.contains(rows::Range::all())) {
+    const auto [inner, outer] = TH_TRY(edges_.locate(*edge.block, edge.orders));
+    if (inner != outer || !misses_.empty()) return false;
+    edge.rows = edge.rows & inner;
+    if (edge.rows.size() == 0) return true;
+  }
+  const std::optional<std::uint32_t> passed = TH_TRY(placed_->add(*tables_[shard], edge, tops_->cells(shard)));
+  (edge.role == Role::subtracted ? tallied_[shard].subtracted_rows : tallied_[shard].added_rows) += passed.value_or(0);
+  return passed.has_value();
+}
+
+Result<> Reading::add_edges(std::size_t shard, const WindowPlan& plan) {
+  TH_TRY(edges_.enter(*tables_[shard]));
+  for (const WindowPlan::Edge& edge : plan.edges) {
+    if (!TH_TRY(add_placed(shard, edge))) add_edge(shard, edge);
+  }
+  add_edge(shard, {.block = nullptr, .orders = window_, .role = Role::live});  // The memory table.
+  return {};
+}
+
 Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner) {
   const rows::TableVersion& table = *tables_[shard];
   TH_TRY(edges_.enter(table));
   WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Edges::locate, &edges_)));
   for (const WindowPlan::Span& span : is_opening_ ? std::span<WindowPlan::Span>() : std::span(plan.spans))
     SeriesReader::prefetch(*span.series, span.summed);
-  for (const WindowPlan::Edge& edge : plan.edges) add_edge(shard, edge);
-  add_edge(shard, {.block = nullptr, .orders = window_, .role = Role::live});  // The memory table.
   charge(shard);
   return plan;
 }
@@ -122,6 +145,7 @@ Result<> Reading::read_open_buckets() {
     if (!tops_->is_open(shard)) continue;
     TH_PROBE("sums.top_opened");
     const WindowPlan plan = TH_TRY(plan_shard(shard, &WindowPlan::with_extracts));
+    TH_TRY(add_edges(shard, plan));
     if (edges_.listed_rows() > kDearRows) return fail(Code::budget, kTooManyToOpen, "a scan has all the workers");
     for (const WindowPlan::Span& span : plan.spans) {
       TH_PROBE("sums.extract_read");
@@ -238,7 +262,10 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
 }
 
 Result<std::optional<OrderRun::Outcome>> Reading::run() {
-  for (std::size_t shard = 0; shard < plans_.size(); ++shard) TH_TRY(read_spans(shard));
+  for (std::size_t shard = 0; shard < plans_.size(); ++shard) {
+    TH_TRY(add_edges(shard, plans_[shard]));
+    TH_TRY(read_spans(shard));
+  }
   if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
   if (tops_ && misses_.empty()) TH_TRY(read_open_buckets());

@@ -3,6 +3,7 @@
 #include "shard/sums/edges.h"
 #include "shard/sums/menu.h"
 #include "shard/sums/peak_search.h"
+#include "shard/sums/placed_edges.h"
 #include "shard/sums/top_sum.h"
 
 namespace th::sums {
@@ -10,8 +11,7 @@ namespace th::sums {
 // About half of Scheduler::kLongTask.
 inline constexpr std::uint64_t kDearRows = 2'000'000;
 
-// One try at one order: plans each partition's window, reads its records and edges, and adds them up. It keeps nothing
-// for other orders. One thread.
+// One try at one order: plans each partition's window, reads its records and edges, and adds them up. One thread.
 class Reading final : RowSource, EmitSink {
  public:
   struct Cost {
@@ -36,7 +36,7 @@ class Reading final : RowSource, EmitSink {
   // Of one shard.
   struct Tallied {
     std::int64_t summed_rows = 0;
-    std::uint64_t added_rows = 0;  // These three are those that the function got.
+    std::uint64_t added_rows = 0;  // These three are those of edges that passed the filters.
     std::uint64_t subtracted_rows = 0;
     std::uint64_t reread_rows = 0;
     std::uint64_t listed_rows = 0;  // Since the last run of the function.
@@ -46,6 +46,8 @@ class Reading final : RowSource, EmitSink {
   Edges::Tag tag_of(std::size_t shard, Role role) const;
   Result<WindowPlan> plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner);
   Result<> read_spans(std::size_t shard);
+  Result<bool> add_placed(std::size_t shard, WindowPlan::Edge edge);
+  Result<> add_edges(std::size_t shard, const WindowPlan& plan);
   void add_edge(std::size_t shard, const WindowPlan::Edge& edge);
   Result<> read_edges();
   Result<> read_open_buckets();
@@ -73,6 +75,7 @@ class Reading final : RowSource, EmitSink {
   Cells cells_;
   std::optional<SeriesReader> reader_;  // Unless no partition has a block.
   std::optional<TopSum> tops_;
+  std::optional<PlacedEdges> placed_;
   std::optional<LargeSums> large_;  // If set, it gets all rows, and the cells only records.
   std::vector<WindowPlan> plans_;
   std::vector<Tallied> tallied_;

@@ -299,7 +299,7 @@ Result<SeriesReader::Piece> SeriesReader::record_of(const Series& series, std::u
   const auto [offset, size_bytes] = extent_of(series.place, members);
   if (block == nullptr || series.file->has_image() || offset > UINT32_MAX)
     return read_sealed(series, offset, size_bytes, members, buffer_);
-  const rows::PartId id{rows::PartKind::sums, series.file->id(), static_cast<std::uint32_t>(offset)};
+  const rows::PartId id{rows::PartKind::record, series.file->id(), static_cast<std::uint32_t>(offset)};
   cached_ = block->find<Bytes>(id);
   if (cached_) {
     TH_PROBE("sums.record_cached");

@@ -130,8 +130,8 @@ class SeriesReader {
   Result<Piece> extract(const Series& series);
 
  private:
-  Result<std::int64_t> add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums,
-                                  TopCells* tops, const rows::Block* block);
+  Result<std::int64_t> add_prefix(const Series& series, std::uint32_t members, int sign, SumCells& sums, TopCells* tops,
+                                  const rows::Block* block);
   Result<Piece> record_of(const Series& series, std::uint32_t members, const rows::Block* block = nullptr);
   Result<Piece> read_legend(const Series& series);
   Result<const Legend*> legend_of(const Series& series);

@@ -8,7 +8,7 @@ namespace {
 constexpr std::uint32_t kSteps = 64;
 constexpr std::uint32_t kStepsOfAFilteredTop = 16;
 constexpr std::uint32_t kStepsWithoutAFilter = 128;
-constexpr std::uint32_t kLeastSteps = 8;  // The newest blocks are small, and nearly every window cuts them.
+constexpr std::uint32_t kLeastSteps = 8;         // The newest blocks are small, and nearly every window cuts them.
 constexpr std::uint32_t kShorterUnlessFull = 4;  // Such blocks are few, and have the corrections of all times.
 constexpr std::uint32_t kUsualBlockRows = 131072;
 constexpr std::uint32_t kLeastStepRows = 2;
@@ -26,9 +26,8 @@ std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uin
   const bool is_filtered = !recipe.job().inputs[0].filters.empty();
   const std::uint32_t steps = !is_filtered ? kStepsWithoutAFilter : top_cells > 0 ? kStepsOfAFilteredTop : kSteps;
   const std::uint32_t shrinking = !is_filtered && block_rows <= limits.block_rows / 2 ? kShorterUnlessFull : 1;
-  const std::size_t usual = recipe.family->is_coarse
-                                ? block_rows
-                                : std::min(limits.block_rows / steps, block_rows / kLeastSteps) / shrinking;
+  const std::size_t usual =
+      recipe.family->is_coarse ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps) / shrinking;
   // A small `block_rows` scales all sizes down.
   const std::size_t for_cells =
       (cells * kRowsOfACell + top_cells) / shrinking * std::min(limits.block_rows, kUsualBlockRows) / kUsualBlockRows;

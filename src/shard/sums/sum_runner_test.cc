@@ -84,7 +84,13 @@ class SummingHost : public Host {
     };
     OrderRun::Setup setup = setup_for(job, fenced);
     setup.counted = counted;
-    const auto outcome = world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
+    const auto run = [&] {
+      return world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
+    };
+    const auto outcome = run();
+    // The second puts the rows and records at its cuts into the cache, and the third finds them there.
+    for (int again = 0; again < 2 && outcome.details[0].served == Served::sums; ++again)
+      EXPECT_EQ(seen(run(), job), seen(outcome, job)) << "stage " << job.stage << " again at " << clock();
     setup.plain = true;
     const auto scan_plainly = [&] { return world().await<OrderRun::Outcome>([&](auto done) { scan(setup, done); }); };
     auto plain = scan_plainly();
@@ -201,7 +207,8 @@ TEST(SumRunner, AgreesWithAScanThroughEveryChange) {
 }
 
 TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
-  constexpr std::array kTops{"/totals", "/sums", "/mixed", "/by-row", "/spellings", "/names", "/uneven", "/labels"};
+  constexpr std::array kTops{"/totals", "/sums",   "/mixed",  "/by-row",  "/spellings",
+                             "/names",  "/uneven", "/labels", "/spenders"};
   int orders = 0;
   int summed = 0;
   for (std::uint64_t seed = 0; seed < 2 * kTops.size(); ++seed) {
@@ -222,7 +229,7 @@ TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
     }
   }
   EXPECT_GT(summed, orders * 2 / 3);
-  for (const char* probe : {"sums.top_opened", "sums.top_opened_wholly", "sums.extract_read"})
+  for (const char* probe : {"sums.top_opened", "sums.top_opened_wholly", "sums.extract_read", "sums.edge_placed"})
     EXPECT_GT(probe_counts()[probe], 20U) << probe;
 }
 
@@ -309,7 +316,7 @@ TEST(SumRunner, ACoarseFamilyKeepsOnlyItsStretchesAndRemakesThemFromOneBlock) {
   EXPECT_LT(host.keep(), all_steps / 4);
 }
 
-// Here a cut is known only to a strip.
+// Here a cut is known only to a strip while its reads miss.
 TEST(SumRunner, AgreesWithAScanInLargeBlocks) {
   SummingHost host(2, 16384);
   host.world().limits().memory_table_rows = 2048;
@@ -326,6 +333,58 @@ TEST(SumRunner, AgreesWithAScanInLargeBlocks) {
     const std::string cuts = window(from - 5000, from - 5000 + host.below(host.clock() >> host.below(6)));
     EXPECT_TRUE(host.expect_same(job_for(call % 2 == 0 ? "/totals" : "/sums", cuts + kFilters[call / 2 % 2])));
   }
+}
+
+// Edges span several groups, and windows that start close together share them.
+TEST(SumRunner, WatchedTopsAgreeWithAScanInLargeBlocks) {
+  SummingHost host(3, 16384);
+  host.world().limits().memory_table_rows = 2048;
+  for (int row = 0; row < 150'000; ++row) host.insert(row % 50 == 0 ? host.below(2000) : 0);
+  host.merge_blocks();
+  host.watch_tops();
+  constexpr std::array kSome{"", kFilters[1], kFilters[3], kFilters[4]};
+  for (const char* filter : kSome) host.list(job_for("/spenders", filter));
+  const auto before = probe_counts();
+  const std::int64_t from = host.below(host.clock() / 2);
+  for (int call = 0; call < 24; ++call) {
+    for (int row = 0; call % 8 == 0 && row < 300; ++row)
+      host.replace(host.below(host.clock()), host.below(host.clock()));
+    if (call == 12) host.expire(from / 2);
+    if (call % 8 == 0) host.keep();
+    const std::string cuts = window(call % 3 == 0 ? host.below(from) : from + 700 * call, host.clock() - 2250 * call);
+    EXPECT_TRUE(host.expect_same(job_for("/spenders", cuts + kSome[call % kSome.size()])));
+  }
+  for (const char* probe : {"sums.rows_placed_once", "sums.edge_placed", "sums.record_cached", "rows_group_loaded"})
+    EXPECT_GT(probe_counts()[probe], before.contains(probe) ? before.at(probe) : 0) << probe;
+}
+
+TEST(SumRunner, OnlyALeaderHoldsImagesAndADamagedOneIsMadeAgain) {
+  SummingHost host(8, 256);
+  const Job job = job_for("/totals", window(2500, 5700));
+  host.list(job);
+  host.load(5000, 0);
+  const auto crown = [&] {
+    return host.shelf()
+        .open({PartitionId(0), kTable})
+        ->index()
+        ->at(Index::Level::crown)
+        .begin()
+        ->second->series[0]
+        .file;
+  };
+  for (const bool is_led : {false, true, false}) {
+    host.keep(INT_MAX, is_led);
+    EXPECT_EQ(crown()->has_image(), is_led);
+  }
+  const std::uint64_t number = crown()->number();
+  const std::string path = fmt::format("sums/0/{}/{}.sums", kTable, number);
+  ASSERT_TRUE(write_file(host.disk().files(), path, Bytes(crown()->size_bytes(), '\0')));
+  host.keep();
+  ASSERT_TRUE(crown()->has_image());
+  host.expect_same(job_for("/totals", ""));
+  host.keep();
+  EXPECT_GT(crown()->number(), number);
+  EXPECT_LT(host.expect_same(job).value(), 100U);
 }
 
 TEST(SumRunner, ALongWindowReadsOnlyItsEdges) {

@@ -4,9 +4,8 @@
 
 namespace th::sums {
 
-SumsFile::Lease::Lease(std::shared_ptr<rows::BlockCache> cache, std::shared_ptr<std::atomic<std::uint64_t>> total_bytes,
-                       std::uint64_t size_bytes)
-    : charge_(std::move(cache), size_bytes), total_bytes_(std::move(total_bytes)), size_bytes_(size_bytes) {
+SumsFile::Lease::Lease(std::shared_ptr<std::atomic<std::uint64_t>> total_bytes, std::uint64_t size_bytes)
+    : total_bytes_(std::move(total_bytes)), size_bytes_(size_bytes) {
   *total_bytes_ += size_bytes_;
 }
 

@@ -3,23 +3,20 @@
 #include <atomic>
 
 #include "rows/block/open_files.h"
-#include "rows/block/part.h"
 
 namespace th::sums {
 
 // Holds the series that one pass made of one node: in a file, as an *image* in memory, or both. Safe from any thread.
 class SumsFile {
  public:
-  // Counts an image's memory against the row cache, and in a total.
+  // Counts an image's memory in a total.
   class Lease {
    public:
-    Lease(std::shared_ptr<rows::BlockCache> cache, std::shared_ptr<std::atomic<std::uint64_t>> total_bytes,
-          std::uint64_t size_bytes);
+    Lease(std::shared_ptr<std::atomic<std::uint64_t>> total_bytes, std::uint64_t size_bytes);
     Lease(Lease&&) = default;
     ~Lease();
 
    private:
-    rows::Charge charge_;
     std::shared_ptr<std::atomic<std::uint64_t>> total_bytes_;
     std::uint64_t size_bytes_;
   };

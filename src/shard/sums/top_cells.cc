@@ -5,6 +5,7 @@
 #include "base/planted.h"
 #include "partial/cell_loops.h"
 #include "partial/column_loops.h"
+#include "rows/column/kernels.h"
 
 namespace th::sums {
 namespace {
@@ -124,6 +125,33 @@ bool PlacedRows::set(const Emitted& emitted, std::uint32_t rows) {
     });
   }
   return magnitude_ <= INT64_MAX;
+}
+
+void PlacedRows::append_to(std::vector<PlacedColumn>& columns, std::uint32_t rows) const {
+  columns.resize(columns_.size());
+  for (auto out = columns.begin(); const Column& column : columns_) {
+    out->cells.insert(out->cells.end(), column.cells.begin(), column.cells.begin() + rows);
+    out->values.insert(out->values.end(), column.values.begin(), column.values.begin() + rows);
+    ++out;
+  }
+}
+
+Result<> TopCells::add(const PlacedColumn& placed, rows::Run run, const std::uint64_t* mask, int sign) {
+  bool overflows = false;
+  const auto add_rows = [&, cells = cells_.data(), places = &placed.cells[run.begin]](const auto* values, auto adds) {
+    const auto add_row = [&](std::uint32_t at) {
+      std::int64_t& cell = cells[places[at]];
+      overflows |= adds ? __builtin_add_overflow(cell, std::int64_t{values[at]}, &cell)
+                        : __builtin_sub_overflow(cell, std::int64_t{values[at]}, &cell);
+    };
+    if (mask != nullptr) return rows::for_each_set(run.size(), mask, add_row);
+    for (std::uint32_t at = 0; at < run.size(); ++at) add_row(at);
+  };
+  const auto add_signed = [&](const auto* values) {
+    sign > 0 ? add_rows(values, std::true_type()) : add_rows(values, std::false_type());
+  };
+  placed.values.empty() ? add_signed(&placed.narrow_values[run.begin]) : add_signed(&placed.values[run.begin]);
+  return overflows ? beyond_64_bits() : Result<>();
 }
 
 void TopCells::add(const PlacedRows& placed, std::span<const std::uint32_t> rows) {

@@ -14,6 +14,13 @@ struct KnownSlots {
   std::vector<std::vector<std::uint32_t>> by_code;  // For each top of one layout.
 };
 
+// The rows of a group, as PlacedRows gave them, in the fewest bytes.
+struct PlacedColumn {
+  std::vector<std::uint16_t> cells;
+  std::vector<std::int32_t> narrow_values;  // One of these two is empty.
+  std::vector<std::int64_t> values;
+};
+
 // The cell that each row of a chunk adds to in each measure of a function's tops, and what it adds. Finding those takes
 // five times as long as adding them, so a pass for many filters finds them once. One thread.
 class PlacedRows {
@@ -26,6 +33,8 @@ class PlacedRows {
   bool set(const Emitted& emitted, std::uint32_t rows);
   // In its WatchList, by row.
   std::span<const std::uint32_t> slots(std::size_t top) const { return slots_[top]; }
+  // Appends so many rows to the wide values of a column for each measure. The layout's cells fit.
+  void append_to(std::vector<PlacedColumn>& columns, std::uint32_t rows) const;
 
  private:
   friend class TopCells;
@@ -55,6 +64,8 @@ class TopCells {
   Result<> add(const Emitted& emitted, int sign, KnownSlots* known = nullptr, TopExtract* extract = nullptr);
   // For cells that get no other rows than those of this object.
   void add(const PlacedRows& placed, std::span<const std::uint32_t> rows);
+  // The rows of a run, or only those of its mask's set bits. That may be null.
+  Result<> add(const PlacedColumn& placed, rows::Run run, const std::uint64_t* mask, int sign);
   Result<> add(const TopCells& other);
   // The record is untrusted, and anything may follow it.
   Result<> add(std::string_view record, int sign);

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <numeric>
 
 #include "base/ids.h"
 #include "partial/watch_list.h"
@@ -50,6 +51,11 @@ class TopLayout {
   bool has(std::size_t tally) const { return std::ranges::find(tops_, tally, &Top::tally) != tops_.end(); }
   std::span<const Top> tops() const { return tops_; }
   std::size_t cells() const { return cells_; }
+  // Whether a stage with so many tallies has some tops, and nothing else.
+  bool has_all_tallies(std::size_t tallies) const { return cells_ > 0 && tops_.size() == tallies; }
+  std::size_t measures() const {
+    return std::transform_reduce(tops_.begin(), tops_.end(), std::size_t{0}, std::plus(), std::mem_fn(&Top::measures));
+  }
 
  private:
   std::uint64_t edition_ = 0;

@@ -21,7 +21,8 @@ std::int64_t* OpenedKeys::sums_of(std::uint32_t number) {
 
 // The entries of open buckets are listed without a branch, and their keys are then looked up together.
 template <class KeyAt, class ValueAt>
-Result<> OpenedKeys::add_integers(rows::Run entries, KeyAt key_at, ValueAt value_at, int sign, const OpenBuckets& open) {
+Result<> OpenedKeys::add_integers(rows::Run entries, KeyAt key_at, ValueAt value_at, int sign,
+                                  const OpenBuckets& open) {
   constexpr std::uint32_t kBatch = 1024;
   std::array<std::uint32_t, kBatch> chosen;
   std::array<std::int64_t, kBatch> keys;
@@ -98,7 +99,9 @@ Result<> OpenedKeys::add(const Emitted& emitted, int sign, const OpenBuckets& op
 }
 
 Result<> OpenedKeys::add(const abi::TallyView& entries, rows::Run rows, int sign, const OpenBuckets& open) {
-  const auto value_at = [&](std::size_t measure, std::size_t row) { return entries.columns[measure].values.narrow(row); };
+  const auto value_at = [&](std::size_t measure, std::size_t row) {
+    return entries.columns[measure].values.narrow(row);
+  };
   if (keys_.kind() == abi::KeyKind::integer) {
     Result<> added;
     entries.keys.visit([&](auto key_at) { added = add_integers(rows, key_at, value_at, sign, open); });

@@ -286,3 +286,28 @@ struct Labels : Window {
   }
 };
 TH_ROUTE("POST /labels", Labels);
+
+// Nothing but tops, with one entry for each row. A few values pass 32 bits.
+struct Spenders : Window {
+  struct Spent {
+    Sum<> sum;
+    Count count;
+    TH_FIELDS(sum, count)
+  };
+  struct Partial {
+    Top<std::int64_t, Spent> by_remainder;
+    LocalTop<sales::account, Sum<>> accounts;
+    TH_FIELDS(by_remainder, accounts)
+  };
+
+  static void rank(const Args& args, Partial& out) {
+    out.by_remainder.keep(args.k);
+    out.accounts.keep(args.k);
+  }
+  static void row(Row<sales::account, sales::amount> row, Partial& out) {
+    auto [account, amount] = row;
+    add_to_each(out.by_remainder[account % 601], amount);
+    out.accounts[account] += amount * (amount == 1999 && account % 7 == 0 ? std::int64_t{1} << 22 : 1);
+  }
+};
+TH_ROUTE("POST /spenders", Spenders);

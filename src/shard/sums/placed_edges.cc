@@ -1,0 +1,163 @@
+#include "shard/sums/placed_edges.h"
+
+#include "base/check.h"
+#include "base/contains.h"
+#include "base/limits.h"
+#include "base/memory_account.h"
+#include "partial/column_loops.h"
+#include "rows/block/block_cache.h"
+#include "shard/sums/edges.h"
+#include "shard/sums/family.h"
+
+namespace th::sums {
+namespace {
+
+// Each takes six bytes a row, or ten.
+constexpr std::size_t kMostMeasures = 4;
+
+// Takes what the function emits for the rows of one group, which come in their order.
+class Placer final : public EmitSink {
+ public:
+  explicit Placer(const TopLayout& layout) : placed_(layout), first_tally_(layout.tops()[0].tally) {}
+
+  Result<> add(const Emitted& emitted) override {
+    const auto rows = static_cast<std::uint32_t>(emitted.keys[first_tally_].size());
+    if (!placed_.set(emitted, rows)) return fail(Code::failed, "not_by_row", "rows cannot be placed");
+    placed_.append_to(columns_, rows);
+    return {};
+  }
+
+  // None unless each of so many rows was placed.
+  std::vector<PlacedColumn> finish(std::uint32_t rows) && {
+    if (columns_.empty() || columns_[0].cells.size() != rows) return {};
+    for (PlacedColumn& column : columns_) {
+      column.cells.shrink_to_fit();
+      const auto [lowest, highest] = extremes_of(column.values);
+      if (lowest < INT32_MIN || highest > INT32_MAX) continue;
+      column.narrow_values.assign(column.values.begin(), column.values.end());
+      column.values = std::vector<std::int64_t>();
+    }
+    return std::move(columns_);
+  }
+
+ private:
+  PlacedRows placed_;
+  const std::uint32_t first_tally_;
+  std::vector<PlacedColumn> columns_;
+};
+
+}  // namespace
+
+struct PlacedEdges::Group {
+  std::uint64_t function;             // Its PartId has only half of this.
+  std::vector<PlacedColumn> columns;  // None if the function fails on some row, or does not emit once for each.
+};
+
+bool PlacedEdges::suits(const abi::Stage& stage, const TopLayout& layout) {
+  return layout.has_all_tallies(stage.tallies.size()) && layout.measures() <= kMostMeasures &&
+         layout.cells() <= UINT16_MAX;
+}
+
+PlacedEdges::PlacedEdges(Env& env, const OrderRun::Setup& setup, const Subject& subject, const TopLayout& layout,
+                         const rows::Shape& shape, rows::Misses& misses)
+    : env_(env),
+      setup_(setup),
+      layout_(layout),
+      misses_(misses),
+      function_(family_id({subject.key.function}, &layout)) {
+  for (const BoundFilter& filter : subject.filters)
+    predicates_.emplace_back(shape, shape.position_of(filter.column).value_or(0), filter.compare, filter.values);
+}
+
+PlacedEdges::~PlacedEdges() {
+  for (const std::uint64_t name : misses_.empty() ? std::span(uncached_) : std::span<std::uint64_t>())
+    cache_->note_wanted(name);
+}
+
+// Nothing if it may go better another time.
+Result<std::optional<PlacedEdges::Group>> PlacedEdges::place(const rows::TableVersion& table, const rows::Block& block,
+                                                             std::uint32_t group) {
+  const Job& job = setup_.job;
+  const ScanSpec all_rows{job.inputs[0].table, job.inputs[0].columns};
+  const rows::Run rows = rows::rows_of_group(block, group);
+  Edges edges(all_rows, misses_);
+  TH_TRY(edges.enter(table));
+  edges.add(0, block, rows, rows::Range::all());
+  TH_TRY(edges.fetch());
+  if (!misses_.empty()) return std::nullopt;
+  TH_PROBE("sums.group_placed");
+  Allowance allowance{job.budget, setup_.deadline - env_.loop.now(), /*logs=*/false};
+  allowance.budget.rows = std::max<std::uint64_t>(job.budget.rows, rows.size());
+  Placer placer(layout_);
+  const Result<> ran =
+      setup_.program->run_shaped(job.stage, job.args, edges, placer, allowance.cut_to(Scheduler::kLongTask));
+  if (!ran && ran.error().code != Code::failed && ran.error().code != Code::budget) return std::nullopt;
+  return Group{function_, ran ? std::move(placer).finish(rows.size()) : std::vector<PlacedColumn>()};
+}
+
+// Sets the parts that are null. Each group's own comes before its columns.
+Result<bool> PlacedEdges::load(const rows::TableVersion& table, const rows::Block& block,
+                               std::span<const rows::PartId> ids, Parts parts) {
+  for (std::size_t at = 0; at < ids.size(); at += 1 + predicates_.size()) {
+    TH_TRY(rows::load_groups(block, ids.subspan(at + 1, predicates_.size()), parts.subspan(at + 1), misses_));
+    std::optional<Group> group = parts[at] ? std::nullopt : TH_TRY(place(table, block, ids[at].index));
+    if (!group) continue;
+    std::size_t size_bytes = rows::kPartBytes;
+    for (const auto& [cells, narrow_values, values] : group->columns)
+      size_bytes +=
+          std::span(cells).size_bytes() + std::span(narrow_values).size_bytes() + std::span(values).size_bytes();
+    parts[at] = block.keep(ids[at], *std::move(group), size_bytes);
+  }
+  return !contains(parts, nullptr);
+}
+
+Result<std::uint32_t> PlacedEdges::add_group(const WindowPlan::Edge& edge, std::uint32_t group, Parts parts,
+                                             TopCells& cells) {
+  const rows::Run all = rows::rows_of_group(*edge.block, group);
+  const rows::Run in_block = all & edge.rows;
+  const rows::Run run{in_block.begin - all.begin, in_block.end - all.begin};
+  const bool takes_all = predicates_.empty() && edge.skipped == nullptr;
+  rows::Mask mask;
+  if (!takes_all) rows::fill_mask(run.size(), mask.data());
+  if (edge.skipped != nullptr) edge.skipped->clear_from(in_block, mask.data());
+  for (std::size_t at = 0; at < predicates_.size(); ++at)
+    predicates_[at].keep(static_cast<const rows::OwnedColumn*>(parts[1 + at].get())->view(), run, mask.data());
+  for (const PlacedColumn& column : static_cast<const Group*>(parts[0].get())->columns)
+    TH_TRY(cells.add(column, run, takes_all ? nullptr : mask.data(), sign_of(edge.role)));
+  return takes_all ? run.size() : rows::count_mask(run.size(), mask.data());
+}
+
+Result<std::optional<std::uint32_t>> PlacedEdges::add(const rows::TableVersion& table, const WindowPlan::Edge& edge,
+                                                      TopCells& cells) {
+  const rows::Block& block = *edge.block;
+  const rows::Run groups = rows::groups_of(edge.rows);
+  const auto is_stored = [&](const rows::Predicate& each) { return each.position() < block.summary().columns; };
+  if (groups.size() > rows::kMostGroupsOfAnEdge || !std::ranges::all_of(predicates_, is_stored)) return std::nullopt;
+  absl::InlinedVector<rows::PartId, 8> ids;
+  for (std::uint32_t group = groups.begin; group < groups.end; ++group) {
+    ids.push_back({rows::PartKind::placed, static_cast<std::uint32_t>(function_), group});
+    for (const rows::Predicate& each : predicates_) ids.push_back({rows::PartKind::group, each.position(), group});
+  }
+  absl::InlinedVector<std::shared_ptr<const void>, 8> parts(ids.size());
+  if (!block.find_all(ids, parts)) {
+    const std::uint64_t name = rows::mix_key(block.summary().sum ^ function_, groups.begin);
+    cache_ = &block.cache();
+    if (!cache_->was_wanted(name)) {
+      uncached_.push_back(name);
+      return std::nullopt;
+    }
+    if (!TH_TRY(load(table, block, ids, parts))) return std::nullopt;
+  }
+  const std::size_t each_has = 1 + predicates_.size();
+  for (std::size_t at = 0; at < parts.size(); at += each_has) {
+    const auto& group = *static_cast<const Group*>(parts[at].get());
+    if (group.function != function_ || group.columns.empty()) return std::nullopt;
+  }
+  TH_PROBE("sums.edge_placed");
+  std::uint32_t passed = 0;
+  for (std::uint32_t at = 0; at < groups.size(); ++at)
+    passed += TH_TRY(add_group(edge, groups.begin + at, std::span(parts).subspan(at * each_has), cells));
+  return passed;
+}
+
+}  // namespace th::sums
