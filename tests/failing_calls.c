@@ -12,25 +12,35 @@
 #include <string.h>
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 enum { kHang = -1 };  // For an errno: the call waits until the rule is gone.
 
 // The rule is "CALL ERRNO ONCE PATTERN". One that holds only once is removed by the call that it fails.
-static int error_for(const char* call, int descriptor, const char* path) {
+struct Rule {
+  int number, once;
+};
+
+static int matches(const char* call, int descriptor, const char* path, struct Rule* found) {
   const char* const rule_path = getenv("FAILING_CALLS");
   const int rule_file = rule_path ? (int)syscall(SYS_openat, AT_FDCWD, rule_path, O_RDONLY | O_CLOEXEC) : -1;
   if (rule_file < 0) return 0;
   char rule[1024] = "", failing[16] = "", pattern[900] = "", link[64] = "", target[1024] = "";
-  int number = 0, once = 0;
   syscall(SYS_read, rule_file, rule, sizeof rule - 1);
   close(rule_file);
-  if (sscanf(rule, "%15s %d %d %899s", failing, &number, &once, pattern) != 4 || strcmp(failing, call) != 0) return 0;
+  if (sscanf(rule, "%15s %d %d %899s", failing, &found->number, &found->once, pattern) != 4 || strcmp(failing, call) != 0) return 0;
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
-  if (fnmatch(pattern, path ? path : target, 0) != 0 || (once && unlink(rule_path) != 0)) return 0;
+  return fnmatch(pattern, path ? path : target, 0) == 0;
+}
+
+static int error_for(const char* call, int descriptor, const char* path) {
+  const char* const rule_path = getenv("FAILING_CALLS");
+  struct Rule rule;
+  if (!matches(call, descriptor, path, &rule) || (rule.once && unlink(rule_path) != 0)) return 0;
   dprintf(2, "failed on purpose: %s\n", call);
-  if (number != kHang) return number;
+  if (rule.number != kHang) return rule.number;
   while (access(rule_path, F_OK) == 0) usleep(10000);
   return 0;
 }
@@ -53,6 +63,13 @@ int open(const char* path, int flags, ...) {
 
 ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
   return fails("read", file, NULL) ? -1 : syscall(SYS_pread64, file, bytes, size, offset);
+}
+
+// Reads that may not wait find nothing cached, so that the next pread() meets the rule.
+ssize_t preadv2(int file, const struct iovec* parts, int count, off_t offset, int flags) {
+  if (!matches("read", file, NULL, &(struct Rule){0})) return syscall(SYS_preadv2, file, parts, count, offset, 0L, flags);
+  errno = EAGAIN;
+  return -1;
 }
 
 ssize_t write(int file, const void* bytes, size_t size) {

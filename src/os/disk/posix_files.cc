@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "env/disk_faults.h"
+#include "os/disk/disk_waits.h"
 #include "os/disk/first_reads.h"
 
 namespace th {
@@ -41,6 +42,10 @@ class PosixFile final : public File {
   }
 
   Result<> read(std::uint64_t offset, std::span<char> out) const override {
+    if (before_disk_wait != nullptr) {
+      if (copy_cached(offset, out)) return {};
+      (*before_disk_wait)();
+    }
     const auto timed = reads_->begin_read();
     while (!out.empty()) {
       ssize_t count = 0;
@@ -60,8 +65,7 @@ class PosixFile final : public File {
   bool read_cached(std::uint64_t offset, std::span<char> out) const override {
     const auto [begin, end] = first_reads().mark(path_hash_, offset, offset + out.size());
     will_read(begin, end - begin);
-    const iovec whole{out.data(), out.size()};
-    if (preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out)) return true;
+    if (copy_cached(offset, out)) return true;
     first_reads().note_miss();
     return false;
   }
@@ -101,6 +105,11 @@ class PosixFile final : public File {
   void forget_pages() const override { posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
  private:
+  bool copy_cached(std::uint64_t offset, std::span<char> out) const {
+    const iovec whole{out.data(), out.size()};
+    return preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out);
+  }
+
   Descriptor descriptor_;
   std::string path_;
   std::uint64_t path_hash_ = std::hash<std::string>()(path_);

@@ -10,6 +10,7 @@ namespace th {
 namespace {
 
 thread_local Duration nap_of_thread{};  // Zero unless it is patient.
+thread_local std::atomic<Instant>* thread_posted_at = nullptr;
 thread_local const EventLoop* current_loop = nullptr;
 
 void run_all(std::deque<Task>& tasks) {
@@ -44,11 +45,18 @@ bool EventLoop::is_current() const { return current_loop == this; }
 void EventLoop::post(Task task) {
   inbox_.push(std::move(task));
   const bool is_patient = nap_of_thread != 0us;
-  if (is_patient) nap_until_.store(now() + nap_of_thread, std::memory_order_relaxed);
+  if (is_patient) {
+    const Instant at = now();
+    thread_posted_at->store(at, std::memory_order_relaxed);
+    nap_until_.store(at + nap_of_thread, std::memory_order_relaxed);
+  }
   if (!is_patient || rest_.load() == Rest::asleep) wake();
 }
 
-void EventLoop::post_patiently(Duration nap) { nap_of_thread = nap; }
+void EventLoop::post_patiently(Duration nap, std::atomic<Instant>& posted_at) {
+  nap_of_thread = nap;
+  thread_posted_at = &posted_at;
+}
 
 void EventLoop::hurry_patient_posts() {
   nap_until_.store({}, std::memory_order_relaxed);

@@ -46,8 +46,9 @@ class EventLoop final : public Loop {
 
   // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So
   // after a post from a thread that has called this, the loop naps for this long, and such posts wait for the nap's
-  // end, or for a turn that has another cause. It also naps while a review is due.
-  static void post_patiently(Duration nap);
+  // end, or for a turn that has another cause. It also naps while a review is due. Each such post notes its time in
+  // `posted_at`.
+  static void post_patiently(Duration nap, std::atomic<Instant>& posted_at);
   // A patient thread calls this when it runs out of work, so that a lone task is never delayed.
   void hurry_patient_posts();
 

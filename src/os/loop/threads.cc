@@ -10,6 +10,7 @@
 
 #include "base/log.h"
 
+#include "os/disk/disk_waits.h"
 #include "os/loop/allocator.h"
 
 namespace th {
@@ -22,6 +23,8 @@ constexpr Duration kApplyPatience = 1ms;
 // With one core, each wake-up of a second worker or of the loop interrupts the scan. A host's replies leave by waves,
 // which are further apart than this. See journal/background-work.md.
 constexpr Duration kLoneCorePatience = 8ms;
+// One task of a serial pool may work through many others, and go on for as long as calls queue.
+constexpr Duration kLongestPatience = 100ms;
 // The longest that a busy worker's results wait for the loop, unless its pool has more patience.
 constexpr Duration kNap = 2ms;
 
@@ -46,7 +49,7 @@ void set_up_thread(const char* name, int niceness) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness, Duration patience)
+WorkerPool::WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness, Patience patience)
     : loop_(loop),
       name_(std::move(name)),
       most_threads_(most_threads),
@@ -97,12 +100,20 @@ void WorkerPool::wake_one() {
 
 void WorkerPool::post(Task task) {
   inbox_.push(std::move(task));
-  if (patience_ == 0us || !loop_.is_current()) return update(1, [](State& state) { ++state.queued; });
-  if (!state_.load().watched) loop_.after_turns([this](Instant now) { return review(now); });
-  update(0, [](State& state) {
+  const bool on_loop = loop_.is_current();
+  const bool is_patient = patience_.length != 0us && (on_loop || patience_.is_serial);
+  bool starts_watch = false;
+  update(is_patient && on_loop ? 0 : 1, [&](State& state) {
     ++state.queued;
-    state.watched = true;
+    starts_watch = is_patient && !state.watched && (on_loop || !state.is_idle());
+    state.watched |= starts_watch;
   });
+  if (starts_watch) on_loop ? watch() : loop_.post([this] { watch(); });
+}
+
+void WorkerPool::watch() {
+  hire_by_ = loop_.now() + kLongestPatience;
+  loop_.after_turns([this](Instant now) { return review(now); });
 }
 
 unsigned WorkerPool::tasks() const {
@@ -111,10 +122,13 @@ unsigned WorkerPool::tasks() const {
 }
 
 std::optional<Instant> WorkerPool::review(Instant now) {
+  if (patience_.is_serial) hire_at_ = std::max(hire_at_, std::min(progressed_at_.load() + patience_.length, hire_by_));
   if (now < hire_at_ && !state_.load().is_idle()) return hire_at_;
-  update(1, [](State& state) { state.watched = state.queued > 0; }, Hiring::overdue);
-  if (!state_.load().watched) return std::nullopt;
-  return hire_at_ = now + patience_;
+  bool goes_on = false;
+  update(1, [&](State& state) { state.watched = goes_on = state.queued > 0; }, Hiring::overdue);
+  if (!goes_on) return std::nullopt;
+  hire_by_ = now + kLongestPatience;
+  return hire_at_ = now + patience_.length;
 }
 
 void WorkerPool::start_thread() {
@@ -139,7 +153,9 @@ void WorkerPool::start_thread() {
 
 void WorkerPool::work(Bed& bed) {
   set_up_thread(name_.c_str(), niceness_);
-  if (lowered_priority) EventLoop::post_patiently(std::max(kNap, patience_));
+  if (lowered_priority) EventLoop::post_patiently(std::max(kNap, patience_.length), progressed_at_);
+  Task call_another = [this] { update(1, [](State&) {}, Hiring::overdue); };
+  if (patience_.is_serial) before_disk_wait = &call_another;
   for (bool woken = true; !stopping_;) {
     bool claimed = false;
     update(3, [&](State& state) {
@@ -149,11 +165,12 @@ void WorkerPool::work(Bed& bed) {
     });
     woken = !claimed;
     if (claimed) {
+      if (patience_.is_serial) progressed_at_ = loop_.now();
       take()();
     } else {
       bed.taken = true;
       update(1, [](State& state) { ++state.sleeping; });
-      if (lowered_priority) loop_.hurry_patient_posts();
+      if (lowered_priority && (!patience_.is_serial || state_.load().is_idle())) loop_.hurry_patient_posts();
       TEMP_FAILURE_RETRY(sem_wait(&bed.wake_up));
     }
   }
@@ -179,15 +196,16 @@ void WorkerPool::stop() {
 }
 
 ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
-  const auto add = [&](Pool pool, const char* name, unsigned spare_threads, int niceness, Duration patience = {}) {
+  const auto add = [&](Pool pool, const char* name, unsigned spare_threads, int niceness,
+                       WorkerPool::Patience patience = {}) {
     pools_[std::to_underlying(pool)] =
         std::make_unique<WorkerPool>(loop, name, width(pool) + spare_threads, niceness, patience);
   };
   add(Pool::log, "log", 0, 0);
-  add(Pool::apply, "apply", 2, 0, kApplyPatience);
+  add(Pool::apply, "apply", 2, 0, {kApplyPatience});
   add(Pool::storage, "storage", 2, 5);
-  add(Pool::request, "request", 2, 7, kRequestPatience);
-  add(Pool::scan, "scan", 2, 10, cores == 1 ? kLoneCorePatience : 0us);
+  add(Pool::request, "request", 2, 7, {kRequestPatience});
+  add(Pool::scan, "scan", 2, 10, {cores == 1 ? kLoneCorePatience : 0us, /*is_serial=*/cores == 1});
   // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
   add(Pool::spare, "spare", cores + 5, 15);
   add(Pool::archive, "archive", 255, 5);  // Its threads mostly wait, and each place that hangs keeps some.

@@ -24,11 +24,20 @@ namespace th {
 // A pool with *patience* is for tasks that are mostly far shorter than a wake-up. Say a turn of the loop posts the
 // merges of twenty calls. It then wakes one worker, which does them all and wakes the loop once. Another worker is
 // woken only each time that the patience has run out with tasks still queued.
+//
+// On a lone core a second worker only takes turns with the first, and each turn wakes the loop. So there a pool may be
+// *serial*: the patience starts again with each result that is posted to the loop, whoever has posted the tasks, and a
+// worker that must wait for the disk calls for another at once. See journal/host-profile.md.
 class WorkerPool {
  public:
+  struct Patience {
+    Duration length;
+    bool is_serial;
+  };
+
   // `niceness` is added to the process's. Threads inherit their starter's priority and cannot raise it, so `loop`
   // starts those that workers ask for.
-  WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness, Duration patience = {});
+  WorkerPool(EventLoop& loop, std::string name, unsigned most_threads, int niceness, Patience patience = {});
   ~WorkerPool();
 
   void post(Task task);
@@ -55,6 +64,7 @@ class WorkerPool {
 
   template <class Change>
   void update(unsigned most_waking, Change change, Hiring hiring = Hiring::usual);
+  void watch();
   std::optional<Instant> review(Instant now);
   void wake_one();
   void start_thread();
@@ -65,8 +75,11 @@ class WorkerPool {
   const std::string name_;
   const unsigned most_threads_;
   const int niceness_;
-  const Duration patience_;
-  Instant hire_at_;  // Loop thread only.
+  const Patience patience_;
+  // These two for the loop thread only.
+  Instant hire_at_;
+  Instant hire_by_;  // Even if results keep coming.
+  std::atomic<Instant> progressed_at_;
 
   TaskInbox inbox_;
   std::vector<Bed> beds_;  // One for each thread.

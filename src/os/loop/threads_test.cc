@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include "os/disk/disk_waits.h"
 #include "os/loop/test_support.h"
 
 namespace th {
@@ -58,6 +59,35 @@ TEST_F(Pools, TasksOfOneTurnGetMoreWorkersWhenTheFirstAreStuck) {
     });
     ASSERT_TRUE(all_there());
   }
+  pools.stop();
+}
+
+TEST(SerialPool, AWorkerCallsForAnotherOnlyOnceItWaitsForTheDisk) {
+  test::LoopThread runner;  // It never starts, so no patience runs out.
+  WorkerPool pool(runner.loop(), "serial", 2, 0, {1h, /*is_serial=*/true});
+  std::atomic<bool> second_ran = false;
+  std::promise<bool> helped;
+  pool.post([&] {
+    pool.post([&] { second_ran = true; });
+    EXPECT_EQ(pool.tasks(), 2);
+    EXPECT_FALSE(second_ran);
+    (*before_disk_wait)();
+    helped.set_value(test::eventually([&] { return second_ran.load(); }));
+  });
+  EXPECT_TRUE(helped.get_future().get());
+  pool.stop();
+}
+
+TEST_F(Pools, AScanThatKeepsPostingResultsDoesNotKeepOthersOutForGood) {
+  std::atomic<bool> second_ran = false;
+  pools.post(Pool::scan, [&] {
+    pools.post(Pool::scan, [&] { second_ran = true; });
+    test::eventually([&] {
+      runner.loop().post([] {});
+      return second_ran.load();
+    });
+  });
+  EXPECT_TRUE(test::eventually([&] { return second_ran.load(); }));
   pools.stop();
 }
 
