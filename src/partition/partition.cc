@@ -113,6 +113,7 @@ void Partition::publish() {
   if (has_same_contents) next->groups_ = version_->groups_;
   next->renew_groups(*contents_);
   contents_->tables.forget_touched();
+  is_measured_ = false;
   // The set only grows, until the contents are replaced.
   if (!dropped_ || dropped_->size() != contents_->dropped.size())
     dropped_ = std::make_shared<const std::set<TableId>>(contents_->dropped);
@@ -371,13 +372,14 @@ Result<std::uint32_t> Partition::run_merge(rows::MergePlan plan, bool is_hurried
 
 std::uint64_t Partition::unsaved_bytes() const {
   const std::lock_guard lock(mutex_);
-  return measure_unsaved();
+  return is_measured_ ? counted_bytes_ : measure_unsaved();
 }
 
 std::uint64_t Partition::measure_unsaved() const {
   std::uint64_t total = 0;
   std::as_const(*contents_).for_each_table([&](const rows::Table& table) { total += table.unsaved_bytes(); });
   upkeep_->count_unsaved(std::exchange(counted_bytes_, total), total);
+  is_measured_ = true;
   return total;
 }
 

@@ -209,6 +209,7 @@ class Partition final : public StateMachine {
   std::shared_ptr<const std::set<TableId>> dropped_;  // A copy of Contents::dropped, which the versions share.
   LogIndex applied_;
   mutable std::uint64_t counted_bytes_ = 0;  // Its part of the Upkeep's sum of unsaved bytes.
+  mutable bool is_measured_ = false;         // That is of the current version.
   std::uint64_t unmeasured_bytes_ = 0;       // Allocated since apply() last measured that.
 };
 
