@@ -6,7 +6,7 @@ namespace th {
 namespace {
 
 constexpr Duration kInterval = 500ms;
-// Opening all of a node's files again takes some 20 ms.
+// To list the folders of a node's open files takes some milliseconds.
 constexpr std::uint64_t kLooksBetweenClosings = 10s / kInterval;
 // A block is written anew before its old file goes, so only a few are rewritten at a time.
 constexpr std::uint64_t kRowsAtATime = 250'000;
@@ -17,7 +17,7 @@ void DiskRelief::start() { on_storage_after(upkeep_->env(), kInterval, weak_from
 
 void DiskRelief::look() {
   Env& env = upkeep_->env();
-  if (++looks_ % kLooksBetweenClosings == 0) upkeep_->cache()->open_files().close_all();
+  if (++looks_ % kLooksBetweenClosings == 0) upkeep_->cache()->open_files().close_removed(env.disk);
   const std::uint64_t free_bytes = env.disk.free_bytes().value_or(UINT64_MAX);
   if (free_bytes >= rows::least_free_for_derived(env.limits)) return start();
   const auto partitions = upkeep_->partitions();

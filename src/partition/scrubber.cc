@@ -23,9 +23,11 @@ Scrubber::Scrubber(std::shared_ptr<Upkeep> upkeep)
       scrubbed_bytes_(env_.metrics.counter("scrubbed_bytes_total", "Bytes of block files checked in the background.")) {
 }
 
-void Scrubber::start() {
-  on_storage_after(env_, std::min(kFirstPassDelay, env_.limits.scrub_interval), weak_from_this(),
-                   &Scrubber::begin_pass);
+void Scrubber::start() { after(std::min(kFirstPassDelay, env_.limits.scrub_interval), &Scrubber::begin_pass); }
+
+// To rewrite a block and make its sums takes 40 ms, which would hold up calls at the priority of Pool::storage.
+void Scrubber::after(Duration delay, void (Scrubber::*work)()) {
+  on_storage_after(env_, delay, weak_from_this(), work, Pool::spare);
 }
 
 void Scrubber::begin_pass() {
@@ -36,21 +38,19 @@ void Scrubber::begin_pass() {
 }
 
 void Scrubber::step() {
-  if (!BackgroundWork::may_start())
-    return on_storage_after(env_, BackgroundWork::kRetryDelay, weak_from_this(), &Scrubber::step);
+  if (!BackgroundWork::may_start()) return after(BackgroundWork::kRetryDelay, &Scrubber::step);
   const BackgroundWork background;
   std::uint64_t done_bytes = 0;
   while (done_bytes < kStepBytes) {
     const auto size_bytes = advance();
     if (!size_bytes) {
       const Duration rest = std::max(pass_began_ + env_.limits.scrub_interval - env_.loop.now(), Duration(0));
-      return on_storage_after(env_, rest, weak_from_this(), &Scrubber::begin_pass);
+      return after(rest, &Scrubber::begin_pass);
     }
     done_bytes += *size_bytes;
   }
   const Duration pause(done_bytes * 1'000'000 / std::max<std::uint64_t>(env_.limits.scrub_bytes_per_s, 1));
-  on_storage_after(env_, suspect_.expired() ? pause : std::max(pause, kRecheckDelay), weak_from_this(),
-                   &Scrubber::step);
+  after(suspect_.expired() ? pause : std::max(pause, kRecheckDelay), &Scrubber::step);
 }
 
 std::optional<std::uint64_t> Scrubber::advance() {

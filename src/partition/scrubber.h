@@ -6,13 +6,14 @@ namespace th {
 
 // Passes slowly over every partition of the node. It checks each block file, so that damage is repaired before a call
 // or a failover needs the block, and rewrites the blocks that hold deleted rows, so that those leave the disk. Its
-// steps run on Pool::storage, one at a time, as background work.
+// steps run on Pool::spare, one at a time, as background work.
 class Scrubber : public std::enable_shared_from_this<Scrubber> {
  public:
   explicit Scrubber(std::shared_ptr<Upkeep> upkeep);
   void start();
 
  private:
+  void after(Duration delay, void (Scrubber::*work)());
   void begin_pass();
   void step();
   // Does one block's worth of work and returns about how many bytes it read; nothing at the end of the pass.

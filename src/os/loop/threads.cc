@@ -206,8 +206,9 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
   add(Pool::storage, "storage", 2, 5);
   add(Pool::request, "request", 2, 7, {kRequestPatience});
   add(Pool::scan, "scan", 2, 10, {cores == 1 ? kLoneCorePatience : 0us, /*is_serial=*/cores == 1});
-  // The two schedulers take the width and one more each, two are for copies of results, and one for key files.
-  add(Pool::spare, "spare", cores + 5, 15);
+  // The two schedulers take the width and one more each, two are for copies of results, one for key files and one for
+  // the scrub.
+  add(Pool::spare, "spare", cores + 6, 15);
   add(Pool::archive, "archive", 255, 5);  // Its threads mostly wait, and each place that hangs keeps some.
 }
 

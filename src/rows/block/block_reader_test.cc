@@ -241,14 +241,14 @@ TEST_F(PagedBlock, FewFilesStayOpenAndTheScrubMissesOneThatHasGone) {
   EXPECT_EQ(all[2].block->verify().error().reason, "block_missing");
 }
 
-TEST_F(PagedBlock, ClosingAllFilesLetsGoOfOneThatWasRemoved) {
+TEST_F(PagedBlock, AnOpenFileIsLetGoOnceItHasBeenRemoved) {
   const std::array<std::uint32_t, 1> row{0};
   const Sample sample = store(plain_columns(10));
   ASSERT_TRUE(sample.block->read_column(kNumber, ColumnType::int64, row));
-  sample.block->cache().open_files().close_all();
+  sample.block->cache().open_files().close_removed(env.disk);
   ASSERT_TRUE(sample.block->read_column(kNumber, ColumnType::int64, row));
   ASSERT_TRUE(env.disk.remove("t"));
-  sample.block->cache().open_files().close_all();
+  sample.block->cache().open_files().close_removed(env.disk);
   EXPECT_FALSE(sample.block->read_column(kNumber, ColumnType::int64, row));
 }
 

@@ -31,12 +31,18 @@ class OpenFile {
 class OpenFiles {
  public:
   Result<std::shared_ptr<File>> open(Env& env, const std::string& path, const std::shared_ptr<OpenFile>& into);
-  // A file that was removed takes its room on the disk for as long as it is open. Readers open theirs again.
-  void close_all();
+  // A file that was removed takes its room on the disk for as long as it is open.
+  void close_removed(FileSystem& disk);
 
  private:
+  struct Opened {
+    std::weak_ptr<OpenFile> holder;
+    std::weak_ptr<File> file;
+    std::string path;
+  };
+
   std::mutex mutex_;
-  std::deque<std::weak_ptr<OpenFile>> opened_;
+  std::deque<Opened> opened_;
 };
 
 }  // namespace th::rows

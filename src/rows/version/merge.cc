@@ -1,11 +1,15 @@
 #include "rows/version/merge.h"
 
+#include "base/background.h"
 #include "base/check.h"
 #include "rows/column/column_codec.h"
 #include "rows/column/nearly_sorted.h"
 
 namespace th::rows {
 namespace {
+
+// One column of them takes a tenth of a millisecond.
+constexpr std::uint32_t kRowsWorthGivingWay = 8192;
 
 void add_live_rows(const DeadRows& dead, std::uint32_t rows, std::uint32_t first, std::vector<std::uint32_t>& live) {
   for (std::uint32_t row = 0; row < rows; ++row) {
@@ -96,6 +100,7 @@ Result<Merge> merge_segments(MergePlan plan, const std::shared_ptr<const BlockHo
   const auto read = [&](std::uint32_t position) -> Result<ColumnValues> {
     ColumnValues all;
     for (const Segment& source : merge.sources) {
+      if (source.rows >= kRowsWorthGivingWay) BackgroundWork::give_way();
       all.append(TH_TRY(source.block->read_column(position, shape.type(position))));
       all.numbers.reserve(first);
     }
