@@ -29,7 +29,9 @@ static int matches(const char* call, int descriptor, const char* path, struct Ru
   char rule[1024] = "", failing[16] = "", pattern[900] = "", link[64] = "", target[1024] = "";
   syscall(SYS_read, rule_file, rule, sizeof rule - 1);
   close(rule_file);
-  if (sscanf(rule, "%15s %d %d %899s", failing, &found->number, &found->once, pattern) != 4 || strcmp(failing, call) != 0) return 0;
+  if (sscanf(rule, "%15s %d %d %899s", failing, &found->number, &found->once, pattern) != 4 ||
+      strcmp(failing, call) != 0)
+    return 0;
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
   return fnmatch(pattern, path ? path : target, 0) == 0;
@@ -67,7 +69,8 @@ ssize_t pread(int file, void* bytes, size_t size, off_t offset) {
 
 // Reads that may not wait find nothing cached, so that the next pread() meets the rule.
 ssize_t preadv2(int file, const struct iovec* parts, int count, off_t offset, int flags) {
-  if (!matches("read", file, NULL, &(struct Rule){0})) return syscall(SYS_preadv2, file, parts, count, offset, 0L, flags);
+  if (!matches("read", file, NULL, &(struct Rule){0}))
+    return syscall(SYS_preadv2, file, parts, count, offset, 0L, flags);
   errno = EAGAIN;
   return -1;
 }
