@@ -6,7 +6,6 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
-#include "rows/block/key_index.h"
 #include "rows/column/numbering.h"
 
 namespace th::rows {
@@ -19,7 +18,7 @@ constexpr std::uint32_t kMostPagesInABlock = 512;
 
 constexpr std::size_t kPagesAtOnce = 1024;  // One column of them takes a few milliseconds.
 
-// A row's move, and its value in the column in hand.
+// A row's place, and its value in the column in hand.
 constexpr std::uint64_t kScratchBytesForARow = sizeof(std::uint32_t) + sizeof(std::int64_t);
 
 // A block stores a text once, and a key file once in each page that has it. So texts that repeat, but seldom within a
@@ -35,20 +34,16 @@ bool are_few(std::span<const std::string_view> texts) {
                                                                       std::ranges::size) <= SharedDictionary::kMaxBytes;
 }
 
-// Where the rows of one block go. They are listed in the order of their places, so that a column is read at random
-// only within one block, which fits in the CPU's cache, and is written in one ascending sweep.
-struct Moves {
-  std::vector<std::uint32_t> rows;
-  std::vector<Run> places;  // For each of the block's tokens in turn.
-
-  template <class ValueOf>
-  void apply(std::vector<std::int64_t>& by_place, ValueOf value_of) const {
-    const std::uint32_t* row = rows.data();
-    for (const Run run : places) {
-      for (std::uint32_t place = run.begin; place < run.end; ++place) by_place[place] = value_of(*row++);
-    }
+// `places` has the place of each of a block's rows.
+template <class ValueOf>
+void scatter(std::span<const std::uint32_t> places, std::vector<std::int64_t>& by_place, ValueOf value_of) {
+  constexpr std::size_t kRowsAhead = 48;
+  std::int64_t* const out = by_place.data();
+  for (std::uint32_t row = 0; row < places.size(); ++row) {
+    if (row + kRowsAhead < places.size()) __builtin_prefetch(out + places[row + kRowsAhead], 1);
+    out[places[row]] = value_of(row);
   }
-};
+}
 
 // Sorts the blocks' rows by token, and encodes them into pages, one column at a time.
 class Maker {
@@ -78,10 +73,10 @@ class Maker {
   std::uint32_t least_page_rows_;
   std::uint32_t most_page_rows_;
 
-  std::vector<std::int64_t> tokens_;   // Ascending.
-  std::vector<std::int64_t> counts_;   // Of their rows.
-  std::vector<Moves> moves_;           // By block.
-  std::vector<std::int64_t> numbers_;  // By place, like the next: the column in hand.
+  std::vector<std::int64_t> tokens_;                // Ascending.
+  std::vector<std::int64_t> counts_;                // Of their rows.
+  std::vector<std::vector<std::uint32_t>> places_;  // By block and row.
+  std::vector<std::int64_t> numbers_;               // By place, like the next: the column in hand.
   std::vector<std::int64_t> nulls_;
   std::vector<Run> page_places_;
   std::vector<Bytes> pages_;
@@ -93,20 +88,17 @@ Result<> Maker::place_rows() {
   for (const auto& block : blocks_) {
     BackgroundWork::give_way();
     const CodedTokens coded = TH_TRY(block->read_keys(key_position_, shape_.type(key_position_)));
-    const KeyIndex index(coded);
-    std::vector<std::int64_t> tokens = coded.tokens;
-    std::ranges::sort(tokens);
-    Moves& moves = moves_.emplace_back();
-    moves.rows.reserve(coded.codes.size());
-    for (const std::int64_t token : std::span(tokens.begin(), std::ranges::unique(tokens).begin())) {
-      const Run run = index.find(token);
-      if (run.size() == 0) continue;
-      const std::uint32_t key = keys.number_of(token);
-      next_place.resize(keys.keys().size());
-      next_place[key] += run.size();
-      moves.places.push_back({key, key + run.size()});  // It starts at the key's number for now.
-      moves.rows.insert(moves.rows.end(), index.rows().begin() + run.begin, index.rows().begin() + run.end);
+    std::vector<std::uint32_t> by_code(coded.tokens.size());  // First its rows, and then its key's number.
+    for (const std::int64_t code : coded.codes) ++by_code[code];
+    for (std::size_t code = 0; code < by_code.size(); ++code) {
+      if (by_code[code] == 0) continue;
+      const std::uint32_t key = keys.number_of(coded.tokens[code]);
+      if (key == next_place.size()) next_place.push_back(0);
+      next_place[key] += std::exchange(by_code[code], key);
     }
+    // They have the keys' numbers for now.
+    std::ranges::transform(coded.codes, places_.emplace_back(coded.codes.size()).begin(),
+                           [&](std::int64_t code) { return by_code[code]; });
   }
 
   tokens_.assign(keys.keys().begin(), keys.keys().end());
@@ -118,14 +110,11 @@ Result<> Maker::place_rows() {
     rows += std::exchange(place, rows);
   }
   numbers_.resize(rows);
-  for (std::int64_t first = 0; Moves & moves : moves_) {
-    for (Run& run : moves.places) {
-      std::uint32_t& place = next_place[run.begin];
-      run = {place, place + run.size()};
-      place = run.end;
-    }
-    moves.apply(numbers_, [first](std::uint32_t row) { return first + row; });
-    first += std::ssize(moves.rows);
+  for (std::int64_t first = 0; std::vector<std::uint32_t> & places : places_) {
+    BackgroundWork::give_way();
+    for (std::uint32_t& place : places) place = next_place[place]++;
+    scatter(places, numbers_, [first](std::uint32_t row) { return first + row; });
+    first += std::ssize(places);
   }
   return {};
 }
@@ -168,14 +157,14 @@ Result<bool> Maker::add_column(std::uint32_t position, std::uint64_t most_bytes,
     if (type == ColumnType::string) {
       std::vector<std::uint32_t> codes;
       for (const std::string_view text : column.texts) codes.push_back(texts.number_of(text));
-      moves_[at].apply(numbers_, [&](std::uint32_t row) { return codes[column.numbers[row]]; });
+      scatter(places_[at], numbers_, [&](std::uint32_t row) { return codes[column.numbers[row]]; });
       text_owners.insert(text_owners.end(), column.text_owners.begin(), column.text_owners.end());
     } else {
-      moves_[at].apply(numbers_, [&](std::uint32_t row) { return column.numbers[row]; });
+      scatter(places_[at], numbers_, [&](std::uint32_t row) { return column.numbers[row]; });
     }
     if (column.nulls.empty()) continue;
     nulls_.resize(numbers_.size());
-    moves_[at].apply(nulls_, [&](std::uint32_t row) { return column.nulls[row]; });
+    scatter(places_[at], nulls_, [&](std::uint32_t row) { return column.nulls[row]; });
   }
   if (are_few(texts.keys())) few_texts.assign(texts.keys().begin(), texts.keys().end());
   std::vector<std::size_t> sizes_before;
