@@ -20,7 +20,7 @@ constexpr std::uint64_t kFreeTimesBlocks = 32;
 constexpr std::uint64_t kMostFreeBytes = 2560_MiB;
 // A call through an index reads a page of each file in every partition, so there the files are larger. To make one
 // takes up to 300 MB, which a node of 3 GiB can spare.
-constexpr std::uint64_t kRoomyCacheBytes = 768_MiB;
+constexpr std::uint64_t kRoomyCacheBytes = 288_MiB;
 
 // A table that nobody reads by key gets files without columns from this size on, where a delete by key would otherwise
 // keep calls waiting for over 10 ms.
