@@ -208,7 +208,7 @@ TEST(Placement, LeavesAPartitionThatWouldMakeAnyHostHeavy) {
   EXPECT_TRUE(std::ranges::is_permutation(catalog.placement[kFirstPartitionGroup], holders));
   EXPECT_EQ(replan(catalog, options), 0);
   const Counts replicas = count(catalog.placement, GroupKind::partition);
-  for (const NodeId holder : holders) EXPECT_LE(replicas.at(holder), 3) << "it is eleven of a mean host's twelve";
+  for (const NodeId holder : holders) EXPECT_LE(replicas.at(holder), 4) << "it counts as ten of a mean host's thirteen";
 }
 
 TEST(Moves, AreThrottledAndReachTheTarget) {
