@@ -122,6 +122,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Current |
 | [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Replaced by [one-admission.md](one-admission.md) |
 | [one-admission.md](one-admission.md) | one window for all principals, one order of work, held refusals, and fences beside a load | Current |
+| [repeats-and-loops.md](repeats-and-loops.md) | routes that loop, clients that repeat, a modest principal, and the pace of a load | Current |
 | [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over | Current |
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links | Current |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides | Current, but for promotions: see [doubt-and-swaps.md](doubt-and-swaps.md) |
@@ -132,7 +133,8 @@ outline that was written before the code. A decision that has been replaced stay
 | [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens | Current, but for the status without a lease: see [status-without-a-lease.md](status-without-a-lease.md) |
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses | Current |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster | Current |
-| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current |
+| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current, with [steady-cost.md](steady-cost.md) |
+| [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current |
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current |
 | [placement.md](placement.md) | where replicas and leaders go | Current |
 | [archive.md](archive.md) | one cut through all logs, and restoring to a time | Current, but for dates and copied clusters: see [undated-stretches.md](undated-stretches.md), [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) |

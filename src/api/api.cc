@@ -208,6 +208,8 @@ Api::Api(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Calls& calls,
 
 Api::~Api() = default;
 
+void Api::note_host_queue(Duration wait) { parts_->shared.ingest.note_host_queue(wait); }
+
 std::map<std::string, RecentCalls> Api::recent_calls() const {
   return parts_->shared.call_metrics.recent(parts_->shared.env.loop.now());
 }

@@ -35,6 +35,8 @@ class Api final : public HttpHandler {
   std::map<std::string, RecentCalls> recent_calls() const;
   // Takes what was deleted off every disk.
   void purge(Done<Unheard> done);
+  // Large writes give way to calls that wait on the hosts.
+  void note_host_queue(Duration wait);
 
  private:
   // What a request has learnt of this node's copy of the catalog.

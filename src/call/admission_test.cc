@@ -325,7 +325,14 @@ TEST_P(AdmissionTest, AnOverloadKeepsTheGoodputAndItsRefusalsAreHeld) {
 }
 
 TEST_P(AdmissionTest, BatchesAreServedAgainAfterAnOutage) {
-  for (const auto& [calls, every] : {std::pair(20, 100ms), {20, 250ms}, {20, 500ms}, {60, 500ms}, {150, 900ms}}) {
+  for (const auto& [calls, every] : {std::pair(20, 100ms),
+                                     {20, 120ms},
+                                     {60, 120ms},
+                                     {20, 130ms},
+                                     {20, 250ms},
+                                     {20, 500ms},
+                                     {60, 500ms},
+                                     {150, 900ms}}) {
     for (const double rate : {0, 20}) {
       SCOPED_TRACE(fmt::format("{} each {} ms, and {} a second", calls, every / 1ms, rate));
       world_.run_for(3s);

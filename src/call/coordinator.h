@@ -27,6 +27,8 @@ class Coordinator {
 
   bool idle() const { return running_calls_ == 0; }
   std::optional<CallId> oldest_running(GroupId group) const;
+  // Hears of each call how long its hosts' queues were, at most.
+  void on_host_queue(Fn<void(Duration)> listener) { on_host_queue_ = std::move(listener); }
 
  private:
   using Respond = Done<ToCoordinator::Reply>;
@@ -87,6 +89,7 @@ class Coordinator {
   std::size_t running_calls_ = 0;
   prometheus::Gauge& running_gauge_;
   prometheus::Counter& refusals_;
+  Fn<void(Duration)> on_host_queue_;
 };
 
 }  // namespace th

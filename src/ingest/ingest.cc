@@ -11,6 +11,7 @@
 namespace th {
 namespace {
 
+constexpr Duration kPacePoll = 2ms;
 // A larger body would hold up the calls that share Pool::request.
 constexpr std::size_t kSmallBodyBytes = 64_KiB;
 constexpr std::size_t kJobOverheadBytes = 16_KiB;
@@ -463,13 +464,14 @@ void Ingest::work_on(const JobPtr& job, Task work, Task then) {
   };
   if (job->write.request().body.size() <= kSmallBodyBytes)
     return offload(env_, Pool::request, std::move(work), std::move(then));
-  large_waiting_.emplace(number, [this, work = std::move(work), then = std::move(then)]() mutable {
+  Task start = [this, work = std::move(work), then = std::move(then)]() mutable {
     offload(env_, large_pool(), std::move(work), [this, then = std::move(then)]() mutable {
       --large_running_;
       start_large();
       then();
     });
-  });
+  };
+  large_waiting_.emplace(number, LargeWork{job->write.request().body.size(), std::move(start)});
   start_large();
 }
 
@@ -484,8 +486,12 @@ void Ingest::start_large() {
   const Pool pool = large_pool();
   const unsigned most_running = std::max(1U, env_.executor.width(pool) / (pool == Pool::storage ? 2 : 1));
   while (!large_waiting_.empty() && large_running_ < most_running) {
+    const Instant now = env_.loop.now();
+    if (!pace_.may_start(now)) return pause_.start(kPacePoll, [this] { start_large(); });
     ++large_running_;
-    large_waiting_.extract(large_waiting_.begin()).mapped()();
+    LargeWork next = std::move(large_waiting_.extract(large_waiting_.begin()).mapped());
+    pace_.start(next.body_bytes, now);
+    next.start();
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "cluster/cluster.h"
+#include "ingest/bulk_pace.h"
 #include "ingest/sources/feeds.h"
 #include "ingest/sources/sources.h"
 #include "ingest/write/write.h"
@@ -22,6 +23,8 @@ class Ingest {
   // Gives the totals over the partitions. A conflict is Code::conflict, whose detail names the rows and says what was
   // stored.
   void write(WriteRequest request, Done<WriteOutcome> done);
+  // A call has waited so long in some host's queue.
+  void note_host_queue(Duration wait) { pace_.note_wait(wait, env_.loop.now()); }
   Sources& sources() { return sources_; }
   Feeds& feeds() { return feeds_; }
   // Inserted or replaced through this node since it started.
@@ -92,7 +95,13 @@ class Ingest {
     Instant until;
   };
   Reservation reserved_;
-  std::map<std::uint64_t, Task> large_waiting_;  // In the order of their coming.
+  struct LargeWork {
+    std::size_t body_bytes;
+    Task start;
+  };
+  std::map<std::uint64_t, LargeWork> large_waiting_;  // In the order of their coming.
+  BulkPace pace_{env_.limits.call_wait_target / 4};
+  Timer pause_{env_.loop};
   std::uint64_t last_work_ = 0;
   unsigned large_running_ = 0;
 };

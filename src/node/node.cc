@@ -158,6 +158,7 @@ Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
   parts_->keep_sums();
+  parts_->coordinator.on_host_queue(std::bind_front(&Api::note_host_queue, &parts_->api));
   parts_->cluster.on_inspection([this](NodeReport& report) {
     report.archive = parts_->archiver.report().or_else([this] { return parts_->standby.report(); });
     report.feeds = report_feeds(parts_->env, parts_->replicas, *parts_->cluster.catalog());

@@ -93,9 +93,8 @@ KeySet::Matches KeySet::find(const abi::TallyView& tally) const {
   };
   const std::size_t passed = tally.keys.visit([&, bytes = tally.key_bytes.data()](auto key) {
     if (integer_) return sift(key);
-    return sift([=](std::uint32_t row) {
-      return quick_hash({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)});
-    });
+    return sift(
+        [=](std::uint32_t row) { return quick_hash({bytes + (row == 0 ? 0 : key(row - 1)), bytes + key(row)}); });
   });
   return find_among(tally, {likely.get(), passed});
 }
@@ -132,8 +131,7 @@ bool KeySet::operator==(const KeySet& other) const {
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const {
   if (integer_) return out.tally(header, columns, size(), [this](std::size_t row) { return integers_.key(row); }, {});
-  out.tally(
-      header, columns, size(), [this](std::size_t row) { return strings_.end(row); }, strings_.bytes());
+  out.tally(header, columns, size(), [this](std::size_t row) { return strings_.end(row); }, strings_.bytes());
 }
 
 void KeySet::write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns,
