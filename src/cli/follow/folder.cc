@@ -305,12 +305,14 @@ class Folder {
     const Applied own = late.applied.value_or(Applied());
     if (own.rows == late_file.rows()) return {};
     TH_TRY(check_emptied_files(late_file));
+    const LateFile facts = as_late(late_file);
     for (Watched* newer : oldest_first_) {
-      if (newer != &late && newer->stamp.modified_ns == late.stamp.modified_ns)
-        TH_TRY(check_tie(own, late_file, *newer));
+      const bool ties = newer != &late && newer->stamp.modified_ns == late.stamp.modified_ns && newer->applied;
+      if (ties && loses_tie(facts, own, *newer->applied, newer->queued.rows > 0))
+        return is_too_late(late_file, newer->path);
       if (newer->stamp.modified_ns <= late.stamp.modified_ns) continue;
       if (!newer->applied) newer->applied = TH_TRY(look_ahead(*newer));
-      TH_TRY(check_gone_rows(late_file, newer->path, *newer->applied));
+      if (precedes_gone_rows(facts, *newer->applied)) return is_too_late(late_file, newer->path);
       const std::vector<RowClash> clashes = find_clashes(own, late_file.rows(), late_file.snapshot().modified_ns(),
                                                          *newer->applied, newer->applied_before);
       if (clashes.empty()) continue;
@@ -321,21 +323,12 @@ class Folder {
     return follower_.options().choices.alike_is_other ? Result<>() : check_originals(late, own, late_file);
   }
 
-  // Names cannot decide between a log's copy and what was written just after its truncation. They do between two files
-  // that are overwritten together.
-  static Result<> check_tie(const Applied& own, const CheckedFile& late_file, const Watched& other) {
-    if (!other.applied || other.applied->gone == 0 || !opens_alike(late_file, *other.applied)) return {};
-    if (own.gone > 0 && opens_alike(late_file, own)) return {};
-    if (other.queued.rows > 0) return is_too_late(late_file, other.path);
-    return check_gone_rows(late_file, other.path, *other.applied);
-  }
-
   // A copy is newer than the rows that its original gained while it was made, so times do not show that it is late.
   Result<> check_originals(const Watched& late, const Applied& own, const CheckedFile& late_file) const {
     std::size_t compared = 0;
     for (const Watched* other : oldest_first_ | std::views::reverse) {
       const Applied ahead = other->queued.rows > 0 ? other->queued : other->applied.value_or(Applied());
-      if (other == &late || ahead.begun <= late_file.rows() || !opens_alike(late_file, ahead)) continue;
+      if (other == &late || !may_be_copy(as_late(late_file), ahead)) continue;
       if (++compared > kMostOriginals) break;
       const bool is_copy = begins_with_file(other->path, late_file);
       std::error_code gone;
@@ -354,10 +347,10 @@ class Folder {
     for (const auto& [whole_path, stamp] : empty_) {
       if (stamp.modified_ns >= late_file.snapshot().modified_ns()) newer.push_back(whole_path);
     }
-    for (const SourceRecord& record : TH_TRY(follower_.table().find_sources(follower_.client(), newer)))
-      TH_TRY(check_gone_rows(
-          late_file, record.name,
-          {.written_ns = record.origin->modified_ns, .gone = record.rows, .first_row = record.first_row}));
+    for (const SourceRecord& record : TH_TRY(follower_.table().find_sources(follower_.client(), newer))) {
+      const Applied gone{.written_ns = record.origin->modified_ns, .gone = record.rows, .first_row = record.first_row};
+      if (precedes_gone_rows(as_late(late_file), gone)) return is_too_late(late_file, record.name);
+    }
     return {};
   }
 

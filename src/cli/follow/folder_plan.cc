@@ -56,6 +56,24 @@ std::vector<RowClash> find_clashes(const Applied& late, std::uint64_t late_rows,
   return clashes;
 }
 
+bool precedes_gone_rows(const LateFile& late, const Applied& newer) {
+  // The times of files are coarse. Within one tick, a renamed log has all its rows, and an early copy has fewer.
+  const bool were_later = std::pair(newer.written_ns, newer.gone) > std::pair(late.modified_ns, late.rows);
+  // A copy has the time of its last write, and lacks what the log gained after its last read.
+  return newer.gone > 0 && (were_later || (newer.gone > late.rows && late.opens_like(newer)));
+}
+
+// Names cannot decide between a log's copy and what was written just after its truncation. They do between two files
+// that are overwritten together.
+bool loses_tie(const LateFile& late, const Applied& own, const Applied& other, bool is_other_queued) {
+  if (other.gone == 0 || !late.opens_like(other) || (own.gone > 0 && late.opens_like(own))) return false;
+  return is_other_queued || precedes_gone_rows(late, other);
+}
+
+bool may_be_copy(const LateFile& late, const Applied& other) {
+  return other.begun > late.rows && late.opens_like(other);
+}
+
 bool outlasts_its_link(const FolderFile& file, std::int64_t now_ns) {
   return file.is_due || file.rest != Rest::nothing || now_ns - file.stamp.modified_ns < kLingerNs;
 }

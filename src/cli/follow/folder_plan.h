@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -78,6 +79,22 @@ struct RowClash {
 // The older file has so many rows, and was changed at that time. `newer_before` is an earlier state of `newer`.
 std::vector<RowClash> find_clashes(const Applied& late, std::uint64_t late_rows, std::int64_t late_ns,
                                    const Applied& newer, const Applied& newer_before);
+
+// A file that is about to be sent, although a newer one has been.
+struct LateFile {
+  std::int64_t modified_ns = 0;
+  std::uint64_t rows = 0;
+  std::function<bool(std::uint64_t first_row)> opens_with;  // Whether its first row has a key with this hash.
+
+  bool opens_like(const Applied& other) const { return rows > 0 && opens_with(other.first_row); }
+};
+
+// Whether rows that the newer file has lost may follow the late one's. Nothing shows which keys they had.
+bool precedes_gone_rows(const LateFile& late, const Applied& newer);
+// The same for a file of the very same time, which may be in the same batch. `own` is the late file's record.
+bool loses_tie(const LateFile& late, const Applied& own, const Applied& other, bool is_other_queued);
+// Whether it may be a copy of the other's beginning, which only their bytes can show.
+bool may_be_copy(const LateFile& late, const Applied& other);
 
 // Whether to go on watching a file outside the folder after its link has moved on. Its writer may not have finished.
 bool outlasts_its_link(const FolderFile& file, std::int64_t now_ns);

@@ -80,5 +80,38 @@ TEST(FolderPlan, WatchesAnUnlinkedLogUntilItIsLoadedAndQuiet) {
     EXPECT_EQ(outlasts_its_link(file_of(word), quiet_s * std::nano::den), expected) << word << quiet_s;
 }
 
+TEST(FolderPlan, ALateFileIsRefusedIfItMayUndoRowsThatAreGone) {
+  constexpr std::uint64_t kSame = 7;
+  constexpr std::uint64_t kOther = 8;
+  const LateFile late{.modified_ns = 100, .rows = 5, .opens_with = [](std::uint64_t row) { return row == kSame; }};
+  struct Case {
+    const char* newer_file;
+    Applied newer;
+    bool precedes;
+    bool loses_tie;
+    bool loses_tie_in_a_batch;
+    bool may_be_copy;
+  };
+  const std::vector<Case> cases{
+      {"has never been loaded", {}, false, false, false, false},
+      {"has all its rows", {9, 9, 200, 0, kOther}, false, false, false, false},
+      {"has them, and begins alike", {9, 9, 200, 0, kSame}, false, false, false, true},
+      {"has no more than the late one", {5, 5, 200, 0, kSame}, false, false, false, false},
+      {"has lost later rows", {0, 0, 200, 1, kOther}, true, false, false, false},
+      {"has lost earlier rows", {0, 0, 50, 9, kOther}, false, false, false, false},
+      {"was renamed to it within one tick", {0, 0, 100, 5, kSame}, false, false, true, false},
+      {"grew within the tick of its copy", {0, 0, 100, 6, kSame}, true, true, true, false},
+      {"grew while it was copied", {0, 0, 50, 6, kSame}, true, true, true, false},
+  };
+  for (const Case& one : cases) {
+    SCOPED_TRACE(one.newer_file);
+    EXPECT_EQ(precedes_gone_rows(late, one.newer), one.precedes);
+    EXPECT_EQ(loses_tie(late, {}, one.newer, /*is_other_queued=*/false), one.loses_tie);
+    EXPECT_EQ(loses_tie(late, {}, one.newer, /*is_other_queued=*/true), one.loses_tie_in_a_batch);
+    EXPECT_FALSE(loses_tie(late, {.gone = 5, .first_row = kSame}, one.newer, /*is_other_queued=*/true));
+    EXPECT_EQ(may_be_copy(late, one.newer), one.may_be_copy);
+  }
+}
+
 }  // namespace
 }  // namespace th::follow

@@ -29,17 +29,9 @@ Result<Applied> find_applied(const load::NamedFile& named) {
                  begun == 0 ? named.earlier->rows : 0, named.earlier->first_row};
 }
 
-bool opens_alike(const load::CheckedFile& file, const Applied& rows) {
-  return file.rows() > 0 && file.first_rows().contains(rows.first_row);
-}
-
-Result<> check_gone_rows(const load::CheckedFile& late, std::string_view newer, const Applied& rows) {
-  // The times of files are coarse. Within one tick, a renamed log has all its rows, and an early copy has fewer.
-  const bool were_later = std::pair(rows.written_ns, rows.gone) > std::pair(late.snapshot().modified_ns(), late.rows());
-  // A copy has the time of its last write, and lacks what the log gained after its last read.
-  const bool may_be_copy = rows.gone > late.rows() && opens_alike(late, rows);
-  if (rows.gone == 0 || !(were_later || may_be_copy)) return {};
-  return is_too_late(late, newer);
+LateFile as_late(const load::CheckedFile& file) {
+  return {file.snapshot().modified_ns(), file.rows(),
+          [&file](std::uint64_t row) { return file.first_rows().contains(row); }};
 }
 
 std::unexpected<Error> is_too_late(const load::CheckedFile& late, std::string_view newer) {

@@ -8,11 +8,8 @@ namespace th::follow {
 // By the file's `earlier` record.
 Result<Applied> find_applied(const load::NamedFile& named);
 
-// Whether their first rows have one key.
-bool opens_alike(const load::CheckedFile& file, const Applied& rows);
-
-// Refuses the late file if rows that the newer one has lost may follow its own. Nothing shows which keys they had.
-Result<> check_gone_rows(const load::CheckedFile& late, std::string_view newer, const Applied& rows);
+// The file outlives it.
+LateFile as_late(const load::CheckedFile& file);
 std::unexpected<Error> is_too_late(const load::CheckedFile& late, std::string_view newer);
 
 // Refuses the late rows if they share a key with the newer ones. Rows without a key in common give the same table in
