@@ -51,7 +51,7 @@ struct Endpoint {
   Need need;
   Handler* handler;
   Query query = Query::refused;
-  std::uint64_t Limits::*body_limit = &Limits::call_body_bytes;
+  std::uint64_t Limits::* body_limit = &Limits::call_body_bytes;
 };
 
 std::span<const Endpoint> endpoints();

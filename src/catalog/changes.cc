@@ -166,7 +166,7 @@ Result<> check_other_admin(const Catalog& catalog, const std::string& name) {
 
 bool takes_away(const Rights& before, const Rights& after) {
   if (after.admin) return false;
-  const auto loses = [&](std::vector<std::string> Rights::*names) {
+  const auto loses = [&](std::vector<std::string> Rights::* names) {
     return !contains(after.*names, "*") &&
            !std::ranges::all_of(before.*names, [&](const std::string& name) { return contains(after.*names, name); });
   };
@@ -319,9 +319,8 @@ template <class Change, class... Listed>
 constexpr bool kIsOneOf = (std::is_same_v<Change, Listed> || ...);
 
 template <class Change>
-constexpr bool kAllowedWhileRestoring = kIsOneOf<Change, DrainNode, DeclareLost> || requires(Change change) {
-  change.backup;
-};
+constexpr bool kAllowedWhileRestoring =
+    kIsOneOf<Change, DrainNode, DeclareLost> || requires(Change change) { change.backup; };
 
 // All others would part a standby from its primary. One that has handed over may still end its archive.
 template <class Change>

@@ -149,7 +149,7 @@ Result<> take_pieces(Contents& contents, std::vector<BlockPiece> pieces) {
   return {};
 }
 
-Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::*field, StepSink& sink) {
+Result<> cut_ids(std::span<const WriteId> ids, std::vector<WriteId> Step::* field, StepSink& sink) {
   constexpr std::size_t kIdsInAStep = 16384;
   while (!ids.empty()) {
     const auto some = ids.first(std::min(ids.size(), kIdsInAStep));

@@ -253,6 +253,16 @@ def test_a_drill_leaves_the_primary_alone(start_cluster, tmp_path):
     assert not (sites.archive / "successor").exists()
 
 
+def test_a_standby_is_promoted_although_its_archive_is_gone(start_cluster, tmp_path):
+    sites = Sites(start_cluster, tmp_path)
+    sites.primary.kill(1)
+    shutil.rmtree(sites.archive)
+    assert "--without-archive" in sites.standby.cli("promote", check=False).stderr
+    assert "may be missing" in sites.standby.cli("promote", "--without-archive").stdout
+    sites.standby.insert("notes", [note(100)])
+    assert numbers(sites.standby) == set(range(101))
+
+
 def test_only_a_new_cluster_with_as_many_partitions_becomes_a_standby(start_cluster, tmp_path):
     primary = start_cluster(nodes=1, partitions=2)
     primary.cli("archive", "start", tmp_path / "archive")

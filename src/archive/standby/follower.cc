@@ -50,9 +50,9 @@ Follower::Follower(Context context, Deployer& deployer, Result<Place> place, Fn<
 
 // A step that applies at no count.
 void Follower::probe(Task then) {
-  is_changing_ = true;
   sender_.send(for_all_groups(*context_.cluster.catalog(), [](GroupId group) { return leap(group, 1, 0, 1); }),
                [this, then = std::move(then)](StepSender::Counts counts) mutable {
+                 if (is_ending_) return;
                  is_changing_ = false;
                  position_.counts = std::move(counts);
                  then();
@@ -79,6 +79,7 @@ void Follower::choose_base() {
 }
 
 void Follower::fill(const Span& span) {
+  if (is_ending_) return;
   const bool goes_on = stored().stage == Stage::filling && span.base == position_.cursor.base;
   for (const auto& [group, count] : position_.counts)
     position_.fill = std::max(position_.fill, step_count::fill_of(count));
@@ -94,6 +95,7 @@ void Follower::fill(const Span& span) {
     return Found(std::move(base), std::move(primary), writer_of(head, span.first_segment));
   };
   connection_->run(read_base, [this, span](Found found) {
+    if (is_ending_) return;
     auto& [base, primary, writer] = found;
     log::info("the standby is being filled from base {}", span.base);
     position_.cursor = {.base = span.base,
@@ -127,7 +129,7 @@ void Follower::read() {
     auto go_on = [this, read_at, cut = std::make_shared<Cut>(std::move(found))](const std::vector<Fenced>& fenced) {
       if (!fenced[0].passed || fenced[0].hint.term != term_)
         return connection_->end({Code::unavailable, "no_leader", "the catalog has no leader"});
-      if (is_ending_) return;
+      if (is_ending_ || is_outdated()) return;
       if (cut->new_base) return fill(*cut->new_base);
       compile(cut->reached.primary, [this, cut, read_at] { apply(cut, 0, read_at); });
     };
@@ -140,6 +142,7 @@ void Follower::compile(std::shared_ptr<const Catalog> primary, Task then) {
     for (const ServiceVersion& version : service.versions) {
       if (stored().natives.contains(version.artifact)) continue;
       auto deploy = [this, primary, &name, &version, then = std::move(then)](Bytes wasm) mutable {
+        if (is_ending_) return;
         is_changing_ = true;
         auto compiled = [this, primary, &name, then = std::move(then)](const Result<ServiceVersion>& made) mutable {
           is_changing_ = false;
@@ -205,6 +208,7 @@ void Follower::promote() {
   if (std::exchange(is_ending_, true)) return;
   // Without the rest of its cut, a catalog may name a table whose rows have not all come.
   if (!position_.is_at_point) position_.primary = stored_primary_;
+  position_.fill = stored().fill;
   position_.cursor.time_us = context_.cluster.standby_time_us();
   advance(Stage::ending, [this] { open_groups(); });
 }
