@@ -39,6 +39,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [watched-keys.md](watched-keys.md) | proving tops from one list of keys and hashed buckets | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
+| [cost-of-an-order.md](cost-of-an-order.md) | what stored sums keep in memory, finer steps, and one run of a function for all filters | Current |
 | [edges-and-dead-rows.md](edges-and-dead-rows.md) | from the sums of blocks to the fenced version | Current |
 | [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart | Current |
 | [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields | Current |

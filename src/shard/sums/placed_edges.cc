@@ -116,13 +116,19 @@ Result<std::uint32_t> PlacedEdges::add_group(const WindowPlan::Edge& edge, std::
   const rows::Run all = rows::rows_of_group(*edge.block, group);
   const rows::Run in_block = all & edge.rows;
   const rows::Run run{in_block.begin - all.begin, in_block.end - all.begin};
+  const std::vector<PlacedColumn>& columns = static_cast<const Group*>(parts[0].get())->columns;
+  // A filter picks its rows in no pattern that the CPU would follow.
+  for (const auto& [places, narrow_values, values] : columns) {
+    rows::prefetch(&places[run.begin], run.size() * sizeof places[0]);
+    if (values.empty()) rows::prefetch(&narrow_values[run.begin], run.size() * sizeof narrow_values[0]);
+  }
   const bool takes_all = predicates_.empty() && edge.skipped == nullptr;
   rows::Mask mask;
   if (!takes_all) rows::fill_mask(run.size(), mask.data());
   if (edge.skipped != nullptr) edge.skipped->clear_from(in_block, mask.data());
   for (std::size_t at = 0; at < predicates_.size(); ++at)
     predicates_[at].keep(static_cast<const rows::OwnedColumn*>(parts[1 + at].get())->view(), run, mask.data());
-  for (const PlacedColumn& column : static_cast<const Group*>(parts[0].get())->columns)
+  for (const PlacedColumn& column : columns)
     TH_TRY(cells.add(column, run, takes_all ? nullptr : mask.data(), sign_of(edge.role)));
   return takes_all ? run.size() : rows::count_mask(run.size(), mask.data());
 }

@@ -141,7 +141,7 @@ Result<> OpenedKeys::add_watched(std::span<const TopCells> groups, std::int64_t 
       sums[measure] = holders[slot] != nullptr ? holders[slot][top_->cell_of(measure) + slot] : 0;
     if (holders[slot] != nullptr || !counts_watched_) sums[top_->measures] = holders[slot] != nullptr ? 1 : 0;
   };
-  const KeySet::Matches met = keys_.find(watched);
+  const KeySet::Matches met = keys_.size() > 0 ? keys_.find(watched) : KeySet::Matches();
   for (std::size_t at = 0; at < met.rows.size(); ++at) take(met.rows[at], met.numbers[at]);
   for (std::uint32_t slot = 0; slot < holders.size(); ++slot) {
     if (holders[slot] == nullptr || holders[slot][top_->first_cell + slot] < least) continue;
