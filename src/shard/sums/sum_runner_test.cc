@@ -54,13 +54,13 @@ class SummingHost : public Host {
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took.
-  int keep(int most_steps = INT_MAX, bool is_led = true) {
+  int keep(int most_steps = INT_MAX, bool is_led = true, bool purges = false) {
     int steps = 0;
     for (std::uint32_t partition = 0; partition < kPartitions; ++partition) {
       const auto sums = shelf().open({PartitionId(partition), kTable});
       const auto version = versions()[partition];
       for (int own = 0; own < most_steps; ++own, ++steps) {
-        const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_, is_led});
+        const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_, is_led, purges});
         // The making of a stretch has met a damaged file.
         if (!progress) EXPECT_EQ(progress.error().reason, kDamagedSums);
         if (progress && progress->is_done) break;
@@ -385,6 +385,30 @@ TEST(SumRunner, OnlyALeaderHoldsImagesAndADamagedOneIsMadeAgain) {
   host.keep();
   EXPECT_GT(crown()->number(), number);
   EXPECT_LT(host.expect_same(job).value(), 100U);
+}
+
+TEST(SumRunner, ALargeCrownRestsUnlessAPurgeWaits) {
+  SummingHost host(9, 64);
+  for (const char* filter : kFilters) host.list(job_for("/by-row", filter));
+  host.load(6000, 0);
+  host.keep();
+  const auto crowns = [&] {
+    std::set<std::uint64_t> names;
+    for (std::uint32_t partition = 0; partition < kPartitions; ++partition)
+      names.insert(
+          host.shelf().open({PartitionId(partition), kTable})->index()->at(Index::Level::crown).begin()->first);
+    return names;
+  };
+  for (const bool purges : {false, true}) {
+    const auto before = crowns();
+    host.load(400, 0);
+    host.keep();
+    EXPECT_EQ(crowns(), before);
+    EXPECT_TRUE(host.expect_same(job_for("/by-row", window(1500, host.clock()))));
+    if (!purges) host.world().run_for(1min);
+    host.keep(INT_MAX, /*is_led=*/true, purges);
+    EXPECT_NE(crowns(), before);
+  }
 }
 
 TEST(SumRunner, ALongWindowReadsOnlyItsEdges) {
