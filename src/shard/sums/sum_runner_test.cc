@@ -343,13 +343,23 @@ TEST(SumRunner, WatchedTopsAgreeWithAScanInLargeBlocks) {
   host.merge_blocks();
   host.watch_tops();
   constexpr std::array kSome{"", kFilters[1], kFilters[3], kFilters[4]};
-  for (const char* filter : kSome) host.list(job_for("/spenders", filter));
   const auto before = probe_counts();
+  // Each gets files of its own, whose records lie at the same places.
+  for (const char* filter : kSome) {
+    host.list(job_for("/spenders", filter));
+    host.keep();
+  }
+  for (const char* filter : kSome) EXPECT_TRUE(host.expect_same(job_for("/spenders", window(1500, 80'000) + filter)));
   const std::int64_t from = host.below(host.clock() / 2);
   for (int call = 0; call < 24; ++call) {
     for (int row = 0; call % 8 == 0 && row < 300; ++row)
       host.replace(host.below(host.clock()), host.below(host.clock()));
     if (call == 12) host.expire(from / 2);
+    if (call == 16) {
+      host.make_coarse(true);
+      host.keep();
+      host.world().run_for(1min);
+    }
     if (call % 8 == 0) host.keep();
     const std::string cuts = window(call % 3 == 0 ? host.below(from) : from + 700 * call, host.clock() - 2250 * call);
     EXPECT_TRUE(host.expect_same(job_for("/spenders", cuts + kSome[call % kSome.size()])));
