@@ -51,6 +51,8 @@ std::optional<Index> Images::drop(const Index& index, const Agenda* wanted) cons
   for (const Agenda::Entry& entry : wanted != nullptr ? wanted->entries() : std::span<const Agenda::Entry>()) {
     if (deserves_an_image(entry)) kept.insert(entry.name);
   }
+  // An old crown serves while it rests.
+  if (wanted != nullptr && !index.at(Level::crown).empty()) kept.insert(index.at(Level::crown).begin()->first);
   std::optional<Index> rest;
   for (const Level level : {Level::block, Level::stretch, Level::crown}) {
     for (const auto& [name, node] : index.at(level)) {
