@@ -17,8 +17,8 @@ namespace {
 using rows::Range;
 using timeline::Moment;
 
-// For the windows that are asked of one family: an hour, a day, a week, a month, and some calendar months.
-constexpr std::uint32_t kSlots = 16;
+// For the windows that are asked of one family: an hour, a day, a week, a month, and the calendar's latest.
+constexpr std::uint32_t kSlots = 48;
 // A moved row costs about this many of a scan, as it goes through three tallies.
 constexpr double kDearerIfMoved = 4;
 // A partial that has to move by more than this share of its rows is of another question, and stays for that one.
