@@ -52,6 +52,12 @@ void Agenda::resume_at(std::uint64_t stretch) {
               std::find_if(entries_.rbegin(), entries_.rend(), is_stretch).base());
 }
 
+void Agenda::add_large() {
+  for (std::size_t at = 0, end = entries_.size(); at < end; ++at) {
+    if (entries_[at].level == Level::stretch) entries_.emplace_back(Entry(entries_[at])).is_large = true;
+  }
+}
+
 bool Agenda::is_summed(const rows::Block& block, std::uint32_t block_rows) {
   return block.summary().rows >= block_rows / kSummedFromOneIn;
 }
@@ -76,6 +82,7 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   for (auto series = made.begin(); const Recipe& recipe : recipes) {
     if (lacked.size() == most) break;
     if (recipe.skips_blocks() && !entry.takes_coarse()) continue;
+    if (entry.level == Level::stretch && recipe.is_large != entry.is_large) continue;
     // A top's record would cost more than the rows.
     if (entry.in_memory && recipe.layout != nullptr &&
         entry.block->summary().rows < recipe.layout->cells() / kCellsForARow)

@@ -19,6 +19,7 @@ class Agenda {
     const rows::Block* block = nullptr;
     bool in_memory = false;  // It is too small or short-lived for a file.
     bool is_apart = false;   // A block that is in no stretch.
+    bool is_large = false;   // A stretch for the second time, for its large series.
   };
 
   // Small blocks, and the `removed` ones, have entries only `with_small`.
@@ -27,6 +28,8 @@ class Agenda {
 
   // Puts the stretches before that one after the oldest, if it has that one.
   void resume_at(std::uint64_t stretch);
+  // After that. A large series takes as long to make as all the usual ones of its stretch, so those come first.
+  void add_large();
 
   static bool is_summed(const rows::Block& block, std::uint32_t block_rows);
   static Entry entry_of(const rows::Block& block, std::uint32_t block_rows, bool is_apart);

@@ -14,6 +14,7 @@ constexpr std::uint32_t kUsualBlockRows = 131072;
 constexpr std::uint32_t kLeastStepRows = 2;
 // So that a series takes about a byte a row at most.
 constexpr std::size_t kRowsOfACell = 4;
+constexpr std::size_t kRowsOfAFilteredTopCell = 3;  // It matters from a k of about 50.
 
 }  // namespace
 
@@ -29,8 +30,8 @@ std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uin
   const std::size_t usual =
       recipe.family->is_coarse ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps) / shrinking;
   // A small `block_rows` scales all sizes down.
-  const std::size_t for_cells =
-      (cells * kRowsOfACell + top_cells) / shrinking * std::min(limits.block_rows, kUsualBlockRows) / kUsualBlockRows;
+  const std::size_t for_cells = (cells * kRowsOfACell + top_cells * (is_filtered ? kRowsOfAFilteredTopCell : 1)) /
+                                shrinking * std::min(limits.block_rows, kUsualBlockRows) / kUsualBlockRows;
   const std::size_t rows = std::min<std::size_t>(std::max(usual, for_cells), block_rows);
   return std::bit_width(std::max<std::size_t>(rows, kLeastStepRows) - 1);
 }

@@ -183,6 +183,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   if (is_done_ && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges))) return Progress{true};
   Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
   agenda.resume_at(resumed_at_);
+  if (std::ranges::any_of(recipes, &Recipe::is_large)) agenda.add_large();
   const Result<Progress> progress = take_step(agenda, recipes, *version.layout, wish);
   if (!progress) start_over();
   is_done_ = progress && progress->is_done;
