@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "partial/lexicon.h"
 #include "partial/merged.h"
 #include "shard/sums/top_test_hosts.h"
 
@@ -191,6 +192,75 @@ TEST(TopSum, AFocusIsWithdrawnForWholeTalliesAndNeverComesBack) {
   EXPECT_EQ(focus_of(least), Focus{.wants_tallies = true});
   EXPECT_EQ(withdrawn(least), least);
   EXPECT_EQ(withdrawn(encode(disclosure::Forecast{.leads = {{}}})), "");
+}
+
+TEST(TopCells, RoundedBucketsStayUpperBoundsInHalfTheBytes) {
+  std::mt19937_64 random(1);
+  const TopFunction function;
+  const auto layout = function.watching({{7, 0}}, 6);
+  const TopLayout::Top& top = layout->tops()[0];
+  for (int bits = 16; bits < 50; ++bits) {
+    std::vector<TopCells> exact(5, TopCells(*layout));
+    for (TopCells& member : exact) {
+      Sums rows(200);
+      for (auto& row : rows) row = {random() % 300, random() >> (64 - bits)};
+      ASSERT_TRUE(function.emit(rows, [&](const Emitted& emitted) { return member.add(emitted, 1); }));
+    }
+    std::vector<TopCells> rounded = exact;
+    std::vector<TopCells*> members;
+    for (TopCells& member : rounded) members.push_back(&member);
+    ASSERT_TRUE(TopCells::round_up_buckets(members));
+    TopCells prefix(*layout);
+    Bytes last;
+    prefix.write(last, /*fine=*/true);
+    for (std::size_t at = 0; at < exact.size(); ++at) {
+      Bytes record;
+      ASSERT_TRUE(prefix.add(rounded[at]));
+      prefix.write(record, /*fine=*/true);
+      EXPECT_LT(record.size(), 2 * layout->cells() + 16);
+      TopCells read(*layout);
+      ASSERT_TRUE(read.add(record, 1) && read.add(std::exchange(last, record), -1));
+      EXPECT_EQ(read.cells()[top.first_cell], exact[at].cells()[top.first_cell]);
+      for (std::size_t cell = top.first_bucket(); cell < layout->cells(); ++cell) {
+        ASSERT_GE(read.cells()[cell], exact[at].cells()[cell]);
+        ASSERT_LE(read.cells()[cell], exact[at].cells()[cell] + (std::int64_t{1} << bits) / 100);
+      }
+    }
+  }
+}
+
+TEST(TopSlots, ALexiconRemembersThoseOfEachListAsItGrows) {
+  const TopFunction function{.keys = TopFunction::Keys::texts};
+  const std::array layouts{function.watching({{7, 0}, {8, 0}}, 4), function.watching({{8, 0}, {900, 0}}, 6)};
+  Lexicon lexicon(1_MiB);
+  std::mt19937_64 random(1);
+  for (std::uint64_t round = 1; round < 40; ++round) {
+    std::vector<std::string> strings(100);
+    for (std::string& text : strings) text = std::to_string(random() % (30 * round));
+    const std::vector<std::string_view> texts(strings.begin(), strings.end());
+    std::vector<std::uint32_t> codes(texts.size());
+    ASSERT_TRUE(lexicon.number(texts, codes));
+    const std::vector<std::int64_t> keys(codes.begin(), codes.end());
+    const std::span<const std::int64_t> tally(keys);
+    const EmittedTexts::Dictionary dictionary{0, lexicon.bounds(), lexicon.bytes(), round, &lexicon};
+    const TopLayout::Top& top = layouts[random() % 2]->tops()[0];
+    Slots slots{};
+    Slots expected{};
+    place(top, {.keys = {&tally, 1}, .texts = {{&dictionary, 1}, lexicon.codes()}}, nullptr, slots);
+    top.list.place(texts, expected.data());
+    ASSERT_EQ(slots, expected);
+  }
+}
+
+TEST(TopSum, JoinedBucketsHoldAllTheirKeys) {
+  const TopFunction function;
+  const auto layout = function.watching({{7, 0}}, 2, 2);
+  std::array<std::int64_t, 4> key_in{};
+  for (std::int64_t key = 8; key < 40; ++key) key_in[bucket_of(key, 2)] = key;
+  for (const std::int64_t outsider : key_in) {
+    const auto hosts = hosts_of(layout, {{{7, 9}, {outsider, 5}}, {{outsider, 5}}});
+    EXPECT_EQ(sums_in(call_top(function, hosts, 0).partial.value()), (Sums{{outsider, 10}}));
+  }
 }
 
 TEST(TopCells, RefusesDamagedRecords) {
