@@ -120,7 +120,8 @@ Result<> KeyFile::read(std::uint32_t page, KeyPage& into) const {
   std::shared_ptr<File> file = file_.get();
   if (!file)
     file = TH_TRY(home_->cache->open_files().open(home_->env, path_of(*home_, name_), {shared_from_this(), &file_}));
-  TH_TRY(file->read(begin, bytes));
+  // The first try has a cold disk fetch the neighbouring pages too, such as the next of a busy key.
+  if (!file->read_cached(begin, bytes)) TH_TRY(file->read(begin, bytes));
   if (checksum({bytes.data(), bytes.size()}) != entry.sum) return damaged();
   return into.open(columns_);
 }
