@@ -1,5 +1,6 @@
 """Random queries give DuckDB's answers: from scans and from stored sums, after writes, and through a failover."""
 
+import itertools
 import json
 import os
 import random
@@ -121,7 +122,10 @@ def test_a_restarted_node_reads_the_sums_of_a_query_from_its_disk(start_cluster:
     cluster = start_cluster(nodes=1, replicas=1, partitions=2, limits=LIMITS)
     twins = Twins(cluster, "t", seed=1, rows=20_000)
     sql = "select kind, sum(price), count(*) filter (where flag or score > 50) as n from t group by 1 order by 1"
-    eventually(lambda: twins.compare(sql) and cluster.metric("sums_orders_total", 1) > 0, "stored sums")
+    # A host keeps the tallies of the last windows, so only ever new ones make it want sums.
+    days = (f"date '2025-12-20' + {day}" for day in itertools.cycle(range(0, 80, 4)))
+    others = (sql.replace("group by", f"where ts >= {day} and ts < {day} + 4 group by") for day in days)
+    eventually(lambda: twins.compare(next(others)) and cluster.metric("sums_orders_total", 1) > 0, "stored sums")
     eventually(lambda: len(list(cluster.dir.glob("node-1/sums/*/*/index"))) == 2, "their indexes")
     eventually(lambda: list(cluster.dir.glob("node-1/menu/menu.derived")), "the stored menu")
     files = set(cluster.dir.glob("node-1/sums/*/*/*.sums"))

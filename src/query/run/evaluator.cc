@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "partial/column_loops.h"
 #include "query/run/calendar.h"
 #include "query/run/call_step.h"
 #include "query/run/quotient_step.h"
+#include "query/run/term_loops.h"
 
 namespace th::query {
 namespace {
@@ -57,20 +59,20 @@ class Step {
   // Gives whether it may have set a flag.
   Result<bool> run() {
     const auto& [a, b, c] = args_;
-    if (term_.op == Op::choose) return choose(a, b, c);
-    if (term_.op == Op::coalesce) return coalesce(a, b);
-    if (term_.op == Op::all || term_.op == Op::any) return join(a, b, /*decisive=*/term_.op == Op::any ? 1 : 0);
-    for (std::size_t at = 0; at < values_.size(); ++at) flags_[at] = a.flags[at] | b.flags[at];
+    if (has_loop(term_, types_[0])) {
+      const bool has_flags = run_loop(term_, Operands<Number>{args_, types_[0], values_, flags_});
+      // A QuotientStep reads them.
+      if (!has_flags && (term_.type.is_float() || types_[0].is_float())) std::fill_n(flags_, values_.size(), 0);
+      return has_flags;
+    }
+    std::transform(a.flags, a.flags + values_.size(), b.flags, flags_, std::bit_or<std::uint8_t>());
     has_flags_ = a.may_have_flags() || b.may_have_flags();
-    if (term_.op == Op::is_null) {
-      fill([&](std::size_t at) { return flags_[at] == kNull; });
-      for (std::size_t at = 0; at < values_.size(); ++at) flags_[at] &= kOverflow;
-    } else if (types_[0].kind == Kind::text) {
+    if (types_[0].kind == Kind::text) {
       TH_TRY(on_texts());
-    } else if (term_.type.kind == Kind::boolean && types_[0].is_float()) {
-      test(Reals{a.values}, Reals{b.values});
-    } else if (term_.type.kind == Kind::boolean) {
-      test(a.values, b.values);
+    } else if (term_.op == Op::listed) {
+      fill([&](std::size_t at) {
+        return std::binary_search(term_.list.begin(), term_.list.end(), comparable(a.values[at], types_[0]));
+      });
     } else if (term_.type.is_float()) {
       on_reals(a.values, b.values);
     } else if (types_[0].is_float()) {
@@ -91,79 +93,55 @@ class Step {
   // `compute(at, result)` gives a flag, or else zero.
   template <class Compute>
   void fill_checked(Compute compute) {
-    for (std::size_t at = 0; at < values_.size(); ++at) {
+    Number* const values = values_.data();
+    std::uint8_t* const flags = flags_;
+    const Type type = term_.type;
+    std::uint8_t all = 0;
+    for (std::size_t at = 0, rows = values_.size(); at < rows; ++at) {
       Int128 result = 0;
-      if (flags_[at] == 0) flags_[at] = compute(at, result);
-      if (flags_[at] == 0 && !fits<Number>(result, term_.type)) flags_[at] = kOverflow;
-      values_[at] = flags_[at] == 0 ? static_cast<Number>(result) : 0;
-      has_flags_ |= flags_[at] != 0;
+      std::uint8_t own = flags[at];
+      if (own == 0) own = compute(at, result);
+      if (own == 0 && !fits<Number>(result, type)) own = kOverflow;
+      values[at] = own == 0 ? static_cast<Number>(result) : 0;
+      all |= flags[at] = own;
     }
+    has_flags_ |= all != 0;
   }
 
-  bool choose(Cells<Number> condition, Cells<Number> then, Cells<Number> otherwise) {
-    const auto holds = [&](std::size_t at) { return condition.flags[at] == 0 && condition.values[at] != 0; };
-    fill([&](std::size_t at) { return holds(at) ? then.values[at] : otherwise.values[at]; });
-    for (std::size_t at = 0; at < values_.size(); ++at)
-      flags_[at] = (holds(at) ? then.flags[at] : otherwise.flags[at]) | (condition.flags[at] & kOverflow);
-    return condition.may_have_flags() || then.may_have_flags() || otherwise.may_have_flags();
-  }
-
-  bool coalesce(Cells<Number> first, Cells<Number> otherwise) {
-    fill([&](std::size_t at) { return first.flags[at] == kNull ? otherwise.values[at] : first.values[at]; });
-    for (std::size_t at = 0; at < values_.size(); ++at)
-      flags_[at] = first.flags[at] == kNull ? otherwise.flags[at] : first.flags[at];
-    return first.may_have_flags() || otherwise.may_have_flags();
-  }
-
-  bool join(Cells<Number> a, Cells<Number> b, Number decisive) {
-    for (std::size_t at = 0; at < values_.size(); ++at) {
-      const bool is_decided =
-          (a.flags[at] == 0 && a.values[at] == decisive) | (b.flags[at] == 0 && b.values[at] == decisive);
-      values_[at] = is_decided ? decisive : 1 - decisive;
-      flags_[at] = is_decided ? 0 : a.flags[at] | b.flags[at];
-    }
-    return a.may_have_flags() || b.may_have_flags();
-  }
-
-  struct Reals {
-    const Number* cells;
-    Number operator[](std::size_t at) const { return comparable(cells[at], {Kind::real}); }
-  };
-
-  template <class Values>
-  void test(Values a, Values b) {
-    const Int128 low = term_.low.value();
-    const Int128 high = term_.high.value();
-    switch (term_.op) {
-      case Op::within:
-        return fill([=](std::size_t at) {
-          const Number value = a[at];
-          return (value >= low) & (value <= high);
-        });
-      case Op::listed:
-        return fill([&](std::size_t at) { return std::binary_search(term_.list.begin(), term_.list.end(), a[at]); });
-      case Op::less:
-        return fill([=](std::size_t at) { return a[at] < b[at]; });
-      case Op::equal:
-        return fill([=](std::size_t at) { return a[at] == b[at]; });
-      default:
-        return fill([=](std::size_t at) { return a[at] == 0; });
-    }
-  }
-
-  // A test of one string is made once for each code, unless the codes are far more than the rows.
+  // A test is made once for each code, or pair of codes, unless those are far more than the rows.
   Result<> on_texts() {
     constexpr std::uint8_t kUntested = 2;
-    const bool remembers = term_.args.size() == 1 && texts_.size() <= 32 * values_.size();
-    std::vector<std::uint8_t> by_code(remembers ? texts_.size() : 0, kUntested);
-    for (std::size_t at = 0; at < values_.size(); ++at) {
-      const auto code = static_cast<std::size_t>(args_[0].values[at]);
-      std::uint8_t passes = flags_[at] != 0 ? 0 : remembers ? by_code[code] : kUntested;
-      if (passes == kUntested) passes = TH_TRY(test_text(at)) ? 1 : 0;
-      if (remembers && flags_[at] == 0) by_code[code] = passes;
-      values_[at] = passes;
+    const std::size_t rows = values_.size();
+    const Number* const a = args_[0].values;
+    const Number* const b = term_.args.size() == 2 ? args_[1].values : a;
+    const auto [first, count] = codes_of(a);
+    const auto [other_first, other_count] = b != a ? codes_of(b) : std::pair<std::size_t, std::size_t>(0, 1);
+    const std::size_t mask = b != a ? SIZE_MAX : 0;
+    const bool remembers = count <= 32 * rows / other_count;
+    std::vector<std::uint8_t> known(remembers ? count * other_count : 1, kUntested);
+    std::uint8_t* const results = known.data();
+    const std::uint8_t* const flags = flags_;
+    Number* const out = values_.data();
+    for (std::size_t at = 0; at < rows; ++at) {
+      out[at] = 0;
+      if (flags[at] != 0) continue;
+      const std::size_t place = (static_cast<std::size_t>(a[at]) - first) * other_count +
+                                ((static_cast<std::size_t>(b[at]) - other_first) & mask);
+      std::uint8_t& passes = results[remembers ? place : 0];
+      if (passes == kUntested || !remembers) [[unlikely]]
+        passes = TH_TRY(test_text(at)) ? 1 : 0;
+      out[at] = passes;
     }
     return {};
+  }
+
+  // The least of these, and how many there may be.
+  std::pair<std::size_t, std::size_t> codes_of(const Number* codes) const {
+    if constexpr (std::is_same_v<Number, std::int64_t>) {
+      const auto [least, most] = extremes_of({codes, values_.size()});
+      if (least >= 0 && least <= most && std::cmp_less(most, texts_.size())) return {least, most - least + 1};
+    }
+    return {0, std::max<std::size_t>(texts_.size(), 1)};
   }
 
   Result<bool> test_text(std::size_t at) {
@@ -182,7 +160,9 @@ class Step {
     if (term_.op == Op::to_real && types_[0].is_float()) return fill([&](std::size_t at) { return a[at]; });
     if (!types_[0].is_float()) {
       const int scale = types_[0].scale - types_[1].scale;
-      return fill([&](std::size_t at) { return cell_of(nearest_real(a[at], scale, b != nullptr ? b[at] : 1)); });
+      return fill([&](std::size_t at) {
+        return flags_[at] != 0 ? 0 : cell_of(nearest_real(a[at], scale, b != nullptr ? b[at] : 1));
+      });
     }
     if (term_.op == Op::add) return each(std::plus());
     if (term_.op == Op::subtract) return each(std::minus());
@@ -198,21 +178,7 @@ class Step {
   }
 
   void on_integers(const Number* a, const Number* b) {
-    const auto checked = [&](auto overflows) {
-      fill_checked([&](std::size_t at, Int128& result) {
-        Number narrow = 0;
-        const bool has_overflown = overflows(a[at], b[at], &narrow);
-        result = narrow;
-        return has_overflown ? kOverflow : 0;
-      });
-    };
     switch (term_.op) {
-      case Op::add:
-        return checked([](Number x, Number y, Number* out) { return __builtin_add_overflow(x, y, out); });
-      case Op::subtract:
-        return checked([](Number x, Number y, Number* out) { return __builtin_sub_overflow(x, y, out); });
-      case Op::multiply:
-        return checked([](Number x, Number y, Number* out) { return __builtin_mul_overflow(x, y, out); });
       case Op::remainder:
         return fill_checked([&](std::size_t at, Int128& result) {
           if (b[at] != 0 && b[at] != -1) result = a[at] % b[at];
@@ -246,13 +212,24 @@ class Step {
                               : is_part && part == TimePart::hour ? kHourUs
                                                                   : kDayUs;
     const Int128 origin = term_.high.low;
+    const auto result_at = [&](std::int64_t time_us, Int128 start) -> Int128 {
+      return term_.op == Op::bucket ? start : is_part ? part_of(time_us, part) : month_bucket_of(time_us, parameter);
+    };
     Int128 start = -kUnbounded;
     Int128 last = 0;
+    if constexpr (std::is_same_v<Number, std::int64_t>) {
+      // Often a whole batch lies in one period.
+      const auto [least, most] = extremes_of({a, values_.size()});
+      start = origin + floor_divide<Int128>(least - origin, step) * step;
+      last = result_at(least, start);
+      if (most < start + step && fits<Number>(last, term_.type))
+        return void(std::ranges::fill(values_, static_cast<Number>(last)));
+    }
     fill_checked([&](std::size_t at, Int128& result) {
       const auto time_us = static_cast<std::int64_t>(a[at]);
       if (time_us < start || time_us >= start + step) {
         start = origin + floor_divide<Int128>(time_us - origin, step) * step;
-        last = term_.op == Op::bucket ? start : is_part ? part_of(time_us, part) : month_bucket_of(time_us, parameter);
+        last = result_at(time_us, start);
       }
       result = last;
       return 0;

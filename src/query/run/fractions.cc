@@ -67,11 +67,23 @@ bool is_too_long(const Ratio<Long>& a) { return msb(std::max(abs(a.over), a.unde
 }  // namespace
 
 double nearest_real(Int128 value, int scale, Int128 divisor) {
+  // Converting 128 bits to a float is a call.
+  static constexpr auto kUnits = [] {
+    std::array<double, 16> units{1};
+    for (std::size_t at = 1; at < units.size(); ++at) units[at] = 10 * units[at - 1];
+    return units;
+  }();
+  constexpr double kExactBelow = 0x1p53;
+  if (const auto over = static_cast<std::int64_t>(value), under = static_cast<std::int64_t>(divisor);
+      over == value && under == divisor && scale >= 0 && scale < std::ssize(kUnits)) {
+    const double whole = static_cast<double>(under) * kUnits[scale];
+    if (std::max(std::fabs(static_cast<double>(over)), std::fabs(whole)) < kExactBelow)
+      return static_cast<double>(over) / whole;
+  }
   const Int128 raise = power_of_ten(std::max(-scale, 0));
   const Int128 lower = power_of_ten(std::max(scale, 0));
   const double over = static_cast<double>(value) * static_cast<double>(raise);
   const double under = static_cast<double>(divisor) * static_cast<double>(lower);
-  constexpr double kExactBelow = 0x1p53;
   if (value == 0 || divisor == 0 || (scale == 0 && divisor == 1) ||
       std::max(std::fabs(over), std::fabs(under)) < kExactBelow)
     return over / under;

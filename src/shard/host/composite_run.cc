@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "partial/tallies.h"
 #include "partial/windows.h"
+#include "query/query.h"
 #include "rows/scan/row_selector.h"
 
 namespace th {
@@ -83,7 +84,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
         windows_(std::exchange(part_.job.windows, {})) {}
 
   // For a simple order that suits a RunningOrder.
-  void start_running() {
+  void start_running(bool tries_sums) {
+    tries_sums_ = tries_sums;
     ranks_ = std::exchange(part_.job.ranks, {});
     part_.may_run_on = false;
     windows_.emplace_back(1);
@@ -161,17 +163,31 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
               [this](std::optional<Outcome> outcome) { outcome ? finish(*std::move(outcome)) : go_on(); });
   }
 
-  // A simple order as it came, but perhaps on later versions. That outcome stands.
-  void scan_simply() {
+  // A simple order as it came, but perhaps on later versions.
+  OrderRun::Setup simple_order() const {
     OrderRun::Setup setup = part_;
-    setup.job.ranks = *ranks_;
+    setup.job.ranks = ranks_.value_or(std::vector<abi::Rank>());
     setup.job.budget = budget_;
     setup.order.sources = sources_;
+    return setup;
+  }
+
+  // That outcome stands.
+  void scan_simply() {
     running_order_.reset();
-    owner_.runner_.scan(std::move(setup), std::bind_front(&Run::conclude, shared_from_this()));
+    owner_.runner_.scan(simple_order(), std::bind_front(&Run::conclude, shared_from_this()));
+  }
+
+  void sum_simply() {
+    auto scans = [self = shared_from_this()](const OrderRun::Setup& setup, Fn<void(Outcome)> /*done*/) {
+      self->part_.served = setup.served;
+      setup.served == Served::first_call || setup.served == Served::too_costly ? self->go_on() : self->scan_simply();
+    };
+    owner_.runner_.sums().run(simple_order(), std::bind_front(&Run::conclude, shared_from_this()), std::move(scans));
   }
 
   void go_on() {
+    if (std::exchange(tries_sums_, false)) return sum_simply();
     if (ranks_ && !running_order_) return scan_simply();
     const bool makes = running_order_ && running_order_->partial() == nullptr;
     if (makes) {
@@ -249,7 +265,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   // After a cap or a trap, the outcome of a plain run stands.
   void scan(std::size_t window, Fn<void(Outcome)> done) {
     OrderRun::Setup setup = order_of(window);
-    if (making_ && owner_.making_.size() <= kMostPatientScans) {
+    // A query has a long deadline, and is to stop when it is cancelled.
+    if (making_ && owner_.making_.size() <= kMostPatientScans && !query::is_query(setup.job.native)) {
       setup.deadline = std::max(setup.deadline, loop_.now() + kPatienceOfAScan);
       setup.withdrawn = nullptr;
     }
@@ -451,6 +468,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   Fn<void(Outcome)> done_;
   const abi::Budget budget_;  // As the route has it.
   const std::uint32_t sources_;
+  bool tries_sums_ = false;  // If there is no partial to move. That counts the demand for them.
   const std::vector<abi::Ordering> orderings_;
   const std::vector<Job::Reference> references_;
   std::vector<Job::Window> windows_;
@@ -479,13 +497,17 @@ void CompositeRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> don
   done = comparison_.watch(setup, std::move(done));
   if (setup.plain) return runner_.scan(std::move(setup), std::move(done));
   setup.may_run_on = running::RunningOrder::suits(env_.limits, setup);
+  // An analyst asks nearly the same again within seconds, and then never. That is not worth the making of sums.
+  setup.defers_demand = setup.may_run_on && query::is_query(setup.job.native);
   runner_.sums().run(std::move(setup), std::move(done), std::bind_front(&CompositeRunner::run_without_sums, this));
 }
 
 void CompositeRunner::run_without_sums(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
+  if (std::exchange(setup.defers_demand, false) && setup.served == Served::first_call)
+    return std::make_shared<Run>(*this, std::move(setup), std::move(done))->start_running(/*tries_sums=*/true);
   if (setup.served != Served::too_costly || !running::RunningOrder::suits(env_.limits, setup))
     return runner_.scan(std::move(setup), std::move(done));
-  std::make_shared<Run>(*this, std::move(setup), std::move(done))->start_running();
+  std::make_shared<Run>(*this, std::move(setup), std::move(done))->start_running(/*tries_sums=*/false);
 }
 
 }  // namespace th

@@ -11,8 +11,8 @@ namespace th {
 // Runs an order whose job has windows, orderings or references as simple orders over the same versions, which know of
 // none of those: one for each window and each reference, or for Job::latest_by ever longer ones until they hold enough
 // rows. It then discloses their partials as one. If it can move a partial that it kept (running::RunningOrder), the
-// windows need no orders. It tries that too for a simple order whose tallies are too large for stored sums. Loop thread
-// only.
+// windows need no orders. It tries that too for a simple order whose tallies are too large for stored sums, and for a
+// query that has none. Loop thread only.
 class CompositeRunner {
  public:
   // All outlive it.

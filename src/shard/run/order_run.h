@@ -47,6 +47,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool counted = false;                                // Its partial is one for a RunningPartial.
     bool may_run_on = false;  // A running tally would suit it. Sums then pass it on if they are large, and say so:
     bool has_large_sums = false;
+    bool defers_demand = false;           // If its sums are not on the menu, that is not counted yet.
     std::size_t most_keys = SIZE_MAX;     // See Adder.
     std::vector<std::uint64_t> spent_us;  // By shard, in earlier starts.
 

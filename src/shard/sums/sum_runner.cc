@@ -119,7 +119,8 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   };
   Subject subject = TH_TRY(subject_for(setup.job));
   const std::shared_ptr<const Menu> menu = menu_();
-  if (recent_ != nullptr && !std::exchange(pending.has_tried_recent, true)) {
+  const bool comes_again = setup.defers_demand && !menu->find(subject.key);
+  if (recent_ != nullptr && !comes_again && !std::exchange(pending.has_tried_recent, true)) {
     if (auto outcome = recent_->run(setup, subject, *menu, *demand_)) return *std::move(outcome);
   }
   absl::InlinedVector<const rows::TableVersion*, 8> tables;
@@ -137,9 +138,10 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   const Menu::Item item = menu->find(subject.key);
   const auto& layouts = menu->layouts_of(subject.key);
   if (!item || (item->has_tops() && layouts.empty())) {
-    count(/*lacked=*/true);
+    if (!setup.defers_demand) count(/*lacked=*/true);
     return Served::first_call;
   }
+  pending.setup.defers_demand = false;
   Columns columns;
   add_columns(item->job.inputs[0], columns);
   absl::InlinedVector<std::shared_ptr<const Cover>, 8> covers;
