@@ -338,8 +338,9 @@ void Admission::end(Call& call, const Ending& ending) {
   }
   if (ending.kind != Ending::Kind::finished) return window.give_back(call.claim, took);
   call.kind.lane->line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
-  learn(kind, ending);
-  window.finish({call.claim.cost, aim_of(call)}, took, ending.work, kind.cost);
+  const Duration bad_luck = std::min(laggards_.excuse(ending.last_host, ending.lag, now), call.claim.target);
+  learn(kind, ending.cpu, ending.work + bad_luck);
+  window.finish({call.claim.cost, aim_of(call)}, took, ending.work + bad_luck, kind.cost);
   set_quick(kind, 2 * took < call.claim.target);
   kind.finished_at = now;
   if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {
@@ -349,15 +350,15 @@ void Admission::end(Call& call, const Ending& ending) {
 }
 
 // The geometric mean, since one call on cold hosts can take a thousand times as long as the next.
-void Admission::learn(Kind& kind, const Ending& ending) const {
+void Admission::learn(Kind& kind, Duration cpu, Duration work) const {
   const double kept = kind.samples == 0 ? 0 : std::exp((kind.finished_at - env_.loop.now()) * 1.0 / kTimeInACost);
   kind.samples = std::max(std::min(kind.samples + 1, kSamplesInACost), kept * kind.samples + 1);
   const auto move_towards = [share = 1.0 / kind.samples](Duration& typical, Duration sample) {
     const auto typical_us = static_cast<double>(std::max<Duration>(typical, 1us).count());
     typical = Duration(std::llround(typical_us * std::pow(static_cast<double>(sample.count()) / typical_us, share)));
   };
-  move_towards(kind.cost, kCostOfAnyCall + ending.cpu);
-  move_towards(kind.work, kCostOfAnyCall + ending.work);
+  move_towards(kind.cost, kCostOfAnyCall + cpu);
+  move_towards(kind.work, kCostOfAnyCall + work);
 }
 
 void Admission::set_quick(Kind& kind, bool is_quick) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "call/fair_line.h"
+#include "call/laggards.h"
 #include "call/window.h"
 #include "shard/run/protocol.h"
 
@@ -58,6 +59,8 @@ class Admission {
     bool passed_every_queue = false;
     Duration cpu{};
     Duration host_queue{};  // and the longest queueing delay that a host reported.
+    NodeId last_host;
+    Duration lag{};  // By which that one answered after nine in ten, beside its work.
   };
   // Hears once of each call, unless that leaves first: that it starts, or with nothing, that it is refused early for
   // want of connections. That may be from inside any method, and it may call them again.
@@ -145,7 +148,7 @@ class Admission {
   void change_lane(Kind& kind, Lane& from, Lane& to);
   Duration aim_of(const Call& call) const;
   void end(Call& call, const Ending& ending);
-  void learn(Kind& kind, const Ending& ending) const;
+  void learn(Kind& kind, Duration cpu, Duration work) const;
   static void set_quick(Kind& kind, bool is_quick);
   void review_running(Kind& kind);
 
@@ -154,6 +157,7 @@ class Admission {
   Lane prompt_;
   Lane patient_;
   Lane stuck_;
+  Laggards laggards_;
   std::map<Key, Kind> kinds_;
   absl::node_hash_map<Number, Call> calls_;
   absl::btree_set<Number> hopeless_;  // They only wait for their deadlines.

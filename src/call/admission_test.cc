@@ -88,6 +88,8 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
   std::map<Source, Tally> tallies_;
   std::uint64_t straggling_percent_ = 0;  // These calls wait for `straggle_` more, outside the queue.
   Duration straggle_{};
+  std::uint64_t unlucky_hosts_ = 0;     // Each 200 ms, another of so many holds up the calls by 100 to 300 ms.
+  bool queue_is_one_hosts_ = false;     // Of hundreds.
   bool repeats_refused_calls_ = false;  // Once, under the same key.
   bool repeats_are_known_ = true;       // They are not if they come through a door that has not been told.
 
@@ -155,11 +157,18 @@ class AdmissionTest : public testing::TestWithParam<std::uint64_t> {
       takes += straggle_;
       if (takes > time_left) return world_.after(time_left, time_out);
     }
-    world_.after(takes, [this, call, number, work, queue] {
+    Ending ending{Ending::Kind::finished, work, true, std::max(work - 100us, 0us), queue - work};
+    if (queue_is_one_hosts_) std::tie(ending.last_host, ending.lag) = std::pair(NodeId(1), queue - work);
+    if (unlucky_hosts_ > 0) {
+      const Duration lag = world_.random().between(100ms, 300ms);
+      ending.last_host = NodeId(static_cast<std::uint32_t>(world_.elapsed() / 200ms % unlucky_hosts_ + 1));
+      takes += ending.lag = lag;
+    }
+    world_.after(takes, [this, call, number, ending] {
       Tally& tally = tally_of(number);
       tally.on_time += !call.is_repeat && world_.elapsed() - call.due <= call.source.deadline ? 1 : 0;
       tally.slowest = std::max(tally.slowest, world_.elapsed() - call.due);
-      admission_.leave(number, {Ending::Kind::finished, work, true, std::max(work - 100us, 0us), queue - work});
+      admission_.leave(number, ending);
     });
   }
 
@@ -513,6 +522,24 @@ TEST_P(AdmissionTest, CallsThatWaitForAColdHostDoNotShutOutTheOthers) {
       EXPECT_LE(cold.refused, cold.offered / 100);
     }
   }
+}
+
+TEST_P(AdmissionTest, BadMomentsOfEverOtherHostsAreNoOverload) {
+  unlucky_hosts_ = 300;
+  run(capacity_ / 3, 8s);
+  const Tally peak = run_out(capacity_ / 3, 2s);
+  EXPECT_EQ(peak.on_time, peak.offered);
+  run(2 * capacity_, 3s);
+  EXPECT_GT(run(2 * capacity_, 1s).on_time, 0.9 * capacity_) << "a true one keeps the goodput";
+}
+
+TEST_P(AdmissionTest, TheQueueOfOneHostIs) {
+  queue_is_one_hosts_ = true;
+  run(capacity_ / 3, 2s);
+  run(2 * capacity_, 2s);
+  const Tally storm = run(2 * capacity_, 1s);
+  EXPECT_GT(storm.on_time, 0.97 * capacity_);
+  EXPECT_LT(storm.slowest, 400ms);
 }
 
 TEST_P(AdmissionTest, StragglersDoNotOpenTheDoorToAStorm) {

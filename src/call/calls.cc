@@ -32,9 +32,15 @@ Admission::Ending ending_of(const CallOutcome& outcome) {
     return {error.code == Code::deadline ? timed_out : error.reason == "overloaded" ? untelling : failed};
   }
   const CallTiming& timing = outcome.timing;
-  // Before level 3 no coordinator tells the CPU, and the work's time stands for it.
-  return {outcome.replayed ? untelling : finished, Duration(timing.work_us), timing.asked_all,
-          Duration(*timing.cpu_us != 0 ? *timing.cpu_us : timing.work_us), Duration(*timing.queue_us)};
+  const FanOutTiming& hosts = *timing.fan_out;
+  return {.kind = outcome.replayed ? untelling : finished,
+          .work = Duration(timing.work_us),
+          .passed_every_queue = timing.asked_all,
+          // Before level 3 no coordinator tells the CPU, and the work's time stands for it.
+          .cpu = Duration(*timing.cpu_us != 0 ? *timing.cpu_us : timing.work_us),
+          .host_queue = Duration(*timing.queue_us),
+          .last_host = timing.last_host,
+          .lag = Duration(hosts.all_us) - Duration(hosts.most_us) - Duration(hosts.last_work_us)};
 }
 
 Repeats::Mark mark_of(const CallRequest& call) {

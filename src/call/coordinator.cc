@@ -83,7 +83,8 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
       [this, key, forwarding, deadline = arrival.deadline, id, respond = std::move(arrival.respond)](
           CallOutcome outcome, Execution::Kept kept) mutable {
         executing_.erase(id);
-        if (on_host_queue_) on_host_queue_(Duration(*outcome.timing.queue_us));
+        const CallTiming& timing = outcome.timing;
+        if (on_host_queue_) on_host_queue_(Duration(std::min(*timing.queue_us, timing.fan_out->most_us)));
         count_calls(-1);
         if (key) release_key(key->key, outcome);
         if (!key) outcome.replayed = false;  // Its caller asked once.

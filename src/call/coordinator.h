@@ -27,7 +27,7 @@ class Coordinator {
 
   bool idle() const { return running_calls_ == 0; }
   std::optional<CallId> oldest_running(GroupId group) const;
-  // Hears of each call how long its hosts' queues were, at most.
+  // Hears of each call how long its hosts' queues were, but for the slowest tenth of them.
   void on_host_queue(Fn<void(Duration)> listener) { on_host_queue_ = std::move(listener); }
 
  private:
