@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/contains.h"
+#include "base/limits.h"
 #include "shard/sums/menu.h"
 #include "shard/sums/top_layout.h"
 
@@ -33,6 +34,9 @@ inline void add_columns(const ScanSpec& input, Columns& columns) {
   std::ranges::for_each(input.filters, add, &BoundFilter::column);
 }
 
+// A usual function takes a hundredth of this for a block.
+inline constexpr Duration kLongestQuickPass = 100ms;
+
 // A family under one layout. A view.
 struct Recipe {
   const Job& job() const { return family->item->job; }
@@ -40,10 +44,18 @@ struct Recipe {
   const abi::Stage& stage() const { return family->program->manifest().stages[job().stage]; }
   bool skips_blocks() const { return is_large || family->is_coarse; }
 
+  // For a pass over a block of this many rows.
+  Allowance allowance(const Limits& limits, std::uint32_t rows) const {
+    Allowance whole{.budget = job().budget, .time_left = limits.longest_deadline, .logs = false};
+    whole.budget.rows = std::max<std::uint64_t>(whole.budget.rows, rows);
+    return is_slow ? whole : whole.cut_to(kLongestQuickPass);
+  }
+
   std::uint64_t id = 0;
   const Family* family = nullptr;
   const TopLayout* layout = nullptr;
   bool is_large = false;  // Some stretch has a large series of it, so all get one, and their blocks are not tried.
+  bool is_slow = false;  // Its function has taken longer than kLongestQuickPass. Its sums come after all others.
 };
 
 }  // namespace th::sums

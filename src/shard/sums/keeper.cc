@@ -37,6 +37,7 @@ struct Keeper::Step {
   bool purges = false;
   Room room;
   Result<bool> is_done;
+  bool is_slow = false;  // As Kept::is_slow, after the step.
 };
 
 Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
@@ -55,7 +56,8 @@ Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
     TH_TRY(shelf.drop(name));
     return purges;
   }
-  if (!TH_TRY(progress).is_done) return false;
+  is_slow = TH_TRY(progress).is_slow;
+  if (!progress->is_done) return false;
   return purges || count == families->families.size() || !room.grow(use, env.loop.now());
 }
 
@@ -232,6 +234,7 @@ bool Keeper::may_start(Name name, const Kept& kept) const {
 
 Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
   const Families::OfTable* const families = families_of(name.second);
+  if (kept.is_slow && !kept.owes_purge) return Pace::spare;
   if (leads(name.first) && env_.loop.now() < lacked_until_) return Pace::lacked;
   const bool is_cold = families != nullptr && !kept.is_warm_for(*families);
   return kept.owes_purge || (is_cold && (leads(name.first) || coming_.contains(name.first))) ? Pace::awaited
@@ -304,6 +307,7 @@ void Keeper::finish(const Step& step) {
   Kept& kept = kept_.at(step.name);
   kept.is_running = false;
   kept.room = step.room;
+  kept.is_slow = step.is_slow;
   kept.has_failed = !step.is_done;
   if (!step.is_done) {
     TH_PROBE("sums.step_failed");

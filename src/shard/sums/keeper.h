@@ -65,6 +65,7 @@ class Keeper {
     bool owes_purge = false;
     Instant next_check;  // It is due then anyway. After a failure it is not before.
     bool has_failed = false;
+    bool is_slow = false;                      // See TableSums::Progress. Its steps then hold no worker.
     std::optional<std::uint64_t> made_for;     // The signature of the families that it has last finished, or failed to.
     std::weak_ptr<const rows::Layout> layout;  // That it did so for,
     std::vector<std::uint64_t> blocks;         // and the checksums of its blocks, ascending.

@@ -33,6 +33,7 @@ class Collector {
  public:
   SeriesWriter& writer() { return writer_; }
 
+  void note_slow(const Digest& function) { made_.slow.push_back(function); }
   // After each try to add a series to the writer.
   Result<> note(std::uint64_t family, const Result<std::uint8_t>& step_shift) {
     if (!step_shift && !is_lasting(step_shift.error())) return std::unexpected(step_shift.error());
@@ -138,8 +139,7 @@ class FunctionPass final : EmitSink {
     Portions source(portions, end_step);
     const Job& job = recipe.job();
     TH_TRY(source.open(block_, job.inputs[0].columns));
-    Allowance allowance{.budget = job.budget, .time_left = limits_.longest_deadline, .logs = false};
-    allowance.budget.rows = std::max<std::uint64_t>(job.budget.rows, block_.rows());
+    const Allowance allowance = recipe.allowance(limits_, block_.rows());
     TH_TRY(recipe.family->program->run_shaped(job.stage, job.args, source, *this, allowance));
     TH_ENSURE(step_ == made_.steps.end(), "the function took all the steps of a block");
     return {};
@@ -262,7 +262,12 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
     FunctionPass pass(limits, rows, alike[0]);
     for (std::size_t at = 0; at < families.size(); ++at) {
       const auto& [recipe, mask, count, seed] = families[at];
-      TH_TRY(made.note(recipe.id, shifts.empty() ? pass.make(recipe, *mask, seed, made.writer()) : shifts[at]));
+      const Result<std::uint8_t> shift = shifts.empty() ? pass.make(recipe, *mask, seed, made.writer()) : shifts[at];
+      if (!shift && shift.error().reason == "cpu" && !recipe.is_slow) {
+        made.note_slow(recipe.function());
+        break;
+      }
+      TH_TRY(made.note(recipe.id, shift));
     }
   }
   return std::move(made).finish();

@@ -10,7 +10,8 @@ namespace th::sums {
 
 struct Made {
   Bytes bytes;                                                               // Of a SumsFile.
-  std::vector<std::pair<std::uint64_t, std::optional<SeriesPlace>>> places;  // For each family.
+  std::vector<std::pair<std::uint64_t, std::optional<SeriesPlace>>> places;  // For each family,
+  std::vector<Digest> slow;  // but for some of these functions, which have just proved slow.
 };
 
 // From all of a block's rows, dead ones too. The shape is the table's.

@@ -73,6 +73,7 @@ MenuCopy::MenuCopy(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Dem
   bus.epochs().witness(file_.purged().next());
   counted_since_ = bus.epochs().now();
   items_gauge_.Set(static_cast<double>(menu_->items().size()));
+  if (!is_shared()) own_ = menu_;
   demand.set_menu(menu_);
   demand.on_wanted([this] { report_soon(kGather); });
   detour::serve<ReportUses>(bus, [this](NodeId /*hop*/, ReportUses report, Done<Menu::Edition> reply) {
@@ -107,6 +108,8 @@ void MenuCopy::tick() {
   next_tick_.start(latest_ || env_.limits.partial_cache_bytes == 0 ? kBetweenTicks : kFirstTickAfter,
                    [this] { tick(); });
   file_.note_purge(*cluster_.catalog()->last_purge);
+  if (!is_shared()) own_until_ = env_.loop.now() + 4 * env_.limits.sums_patience;
+  if (env_.loop.now() > own_until_) own_ = nullptr;
   reports_listed_ = true;
   report_soon(0us);
   if (!decides()) return planner_.reset();
@@ -214,7 +217,10 @@ MenuContent MenuCopy::content_for(const FetchMenu& request) const {
   return content;
 }
 
+// At the finish of an upgrade, a host goes on with its own watched keys until it has the sums of the shared ones.
 void MenuCopy::adopt(std::shared_ptr<const Menu> menu) {
+  if (own_ && is_shared()) menu = std::make_shared<const Menu>(menu->with_layouts_of(*own_));
+  if (!is_shared()) own_ = menu;
   {
     const std::lock_guard lock(mutex_);
     menu_ = std::move(menu);
@@ -231,6 +237,7 @@ void MenuCopy::purge(Done<> done) {
   bus_.epochs().witness(file_.purged().next());
   counted_since_ = bus_.epochs().now();
   demand_.clear();
+  if (is_shared()) own_ = nullptr;
   unreported_.clear();
   file_.erase(std::move(done));
 }

@@ -57,6 +57,8 @@ class MenuCopy {
   mutable std::mutex mutex_;  // For the next, which only the loop changes.
   std::shared_ptr<const Menu> menu_;
   std::vector<Task> listeners_;
+  std::shared_ptr<const Menu> own_;  // The last that it decided for itself alone, for a while. May be null.
+  Instant own_until_;
 
   std::optional<Menu::Edition> latest_;  // Of the deciding node, as last heard.
   bool fetching_ = false;

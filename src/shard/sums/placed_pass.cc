@@ -38,8 +38,7 @@ class PlacedPass final : EmitSink {
     const auto nothing = [](std::uint32_t /*rows*/) { return Result<>(); };
     Portions source(block_.rows(), nothing);
     TH_TRY(source.open(block_, any.job().inputs[0].columns));
-    Allowance allowance{.budget = any.job().budget, .time_left = limits_.longest_deadline, .logs = false};
-    allowance.budget.rows = std::max<std::uint64_t>(allowance.budget.rows, block_.rows());
+    const Allowance allowance = any.allowance(limits_, block_.rows());
     TH_TRY(any.family->program->run_shaped(any.job().stage, any.job().args, source, *this, allowance));
     return chunk_.end == block_.rows() ? Result<>() : not_by_row();
   }

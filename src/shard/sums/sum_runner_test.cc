@@ -53,7 +53,7 @@ class SummingHost : public Host {
   }
   void unlist_all() { families_.clear(); }
 
-  // Returns how many steps it took.
+  // Returns how many steps it took. It stops short of slow functions.
   int keep(int most_steps = INT_MAX, bool is_led = true, bool purges = false) {
     int steps = 0;
     for (std::uint32_t partition = 0; partition < kPartitions; ++partition) {
@@ -63,7 +63,7 @@ class SummingHost : public Host {
         const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_, is_led, purges});
         // The making of a stretch has met a damaged file.
         if (!progress) EXPECT_EQ(progress.error().reason, kDamagedSums);
-        if (progress && progress->is_done) break;
+        if (progress && (progress->is_done || progress->is_slow)) break;
       }
     }
     return steps;
@@ -535,6 +535,18 @@ TEST(SumRunner, ALoweredCapOnRowsHoldsForAllThatMatch) {
   host.keep();
   job.budget.rows = 500;
   EXPECT_EQ(host.expect_same(job), std::nullopt);
+}
+
+TEST(SumRunner, ASlowFunctionHoldsUpNoOther) {
+  SummingHost host(1, 64);
+  host.load(2000);
+  const Job quick = job_for("/totals", "");
+  host.list(quick);
+  for (const char* filter : kFilters) host.list(job_for("/endless", filter));
+  const std::uint64_t before = probe_counter("sums.function_proved_slow");
+  host.keep();
+  EXPECT_EQ(probe_counter("sums.function_proved_slow"), before + 1);
+  EXPECT_LT(host.expect_same(quick).value_or(UINT64_MAX), host.clock() / 4);
 }
 
 }  // namespace

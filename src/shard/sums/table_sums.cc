@@ -145,6 +145,7 @@ std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
         recipes.push_back({earlier, &family, layout.get()});
     }
   }
+  for (Recipe& recipe : recipes) recipe.is_slow = counters_.slow.has(recipe.function());
   std::ranges::sort(recipes, {}, &Recipe::id);
   recipes.erase(std::ranges::unique(recipes, {}, &Recipe::id).begin(), recipes.end());
   for (Recipe& recipe : recipes) {
@@ -170,7 +171,8 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
                                       static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));
   for (const Recipe& recipe : recipes)
-    state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id + (recipe.skips_blocks() ? 1 : 0)));
+    state = rows::mix_key(
+        state, static_cast<std::int64_t>(recipe.id + (recipe.skips_blocks() ? 1 : 0) + (recipe.is_slow ? 2 : 0)));
   for (const auto& block : delta->removed()) {
     if (Agenda::is_summed(*block, env_.limits.block_rows))
       state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
@@ -195,7 +197,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
 }
 
 void TableSums::start_over() {
-  is_done_ = false;
+  is_done_ = has_quick_ = false;
   made_entries_ = 0;
   resumed_at_ = last_stretch_;
 }
@@ -223,7 +225,15 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
                                                  const rows::Layout& layout, const Wish& wish) {
   const bool is_first = made_entries_ == 0;
   put_off_until_.reset();
-  const Agenda::Entry* const next = next_entry(agenda, recipes, wish);
+  std::vector<Recipe> due;
+  std::ranges::copy_if(recipes, std::back_inserter(due), [&](const Recipe& it) { return has_quick_ || !it.is_slow; });
+  const Agenda::Entry* const next = next_entry(agenda, due, wish);
+  if (next == nullptr && due.size() < recipes.size()) {
+    has_quick_ = true;
+    made_entries_ = 0;
+    complete(due);
+    return Progress{.is_slow = true};
+  }
   const auto is_coming = [this](std::uint64_t block) { return coming_.contains(block); };
   if (std::optional<Index> pruned =
           is_first || next == nullptr ? agenda.prune(*index(), recipes, is_coming, /*finally=*/!next && !put_off_until_)
@@ -232,21 +242,16 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
     publish(*std::move(pruned));
   }
   if (next != nullptr && unsaved_ < kMostUnsaved) {
-    TH_TRY(make(*next, batch_for(*index(), *next, recipes), layout, wish.is_led));
+    const std::vector<Recipe> batch = batch_for(*index(), *next, due);
+    TH_TRY(make(*next, std::span(batch).first(has_quick_ ? 1 : batch.size()), layout, wish.is_led));
     forget_pages(/*below=*/next->level);
     if (wish.is_led) counters_.made_at = env_.loop.now();
     if (next->block != nullptr && !wish.is_led) next->block->pass_by();
-    return Progress();
+    return Progress{.is_slow = has_quick_};
   }
   Progress progress{.is_done = next == nullptr};
-  const bool completes = progress.is_done && index()->complete.size() < recipes.size();
-  if (completes) {
-    Index completed = *index();
-    for (const Recipe& recipe : recipes) completed.complete.insert(recipe.id);
-    publish(std::move(completed));
-    ++unsaved_;
-    progress.is_done = false;  // An earlier layout may now go.
-  }
+  const bool completes = progress.is_done && complete(recipes);
+  if (completes) progress.is_done = false;  // An earlier layout may now go.
   if (std::optional<Index> adjusted =
           progress.is_done && cache_ ? counters_.images.adjust(*index(), agenda, wish.is_led, cache_) : std::nullopt) {
     publish(*std::move(adjusted));
@@ -255,6 +260,17 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
   if (unsaved_ >= kMostUnsaved || completes || (unsaved_ > 0 && !rests(index_rests_until_, wish))) TH_TRY(save());
   if (next == nullptr) forget_pages(std::nullopt);
   return progress;
+}
+
+bool TableSums::complete(std::span<const Recipe> recipes) {
+  const std::shared_ptr<const Index> known = index();
+  if (std::ranges::all_of(recipes, [&](const Recipe& recipe) { return known->complete.contains(recipe.id); }))
+    return false;
+  Index completed = *known;
+  for (const Recipe& recipe : recipes) completed.complete.insert(recipe.id);
+  publish(std::move(completed));
+  ++unsaved_;
+  return true;
 }
 
 // A follower's files would push the leaders' pages out. They stay only until the node above has been made from them.
@@ -303,7 +319,8 @@ Result<> TableSums::make_ahead(const rows::Shape& shape, std::span<const std::sh
                       env_.loop.now() >= std::exchange(merged_at_, env_.loop.now()) + kBetweenSmallBlocks))
       continue;
     std::vector<Recipe> recipes = recipes_for({families});
-    std::erase_if(recipes, [known = index()](const Recipe& recipe) { return !known->complete.contains(recipe.id); });
+    std::erase_if(recipes,
+                  [known = index()](const Recipe& it) { return it.is_slow || !known->complete.contains(it.id); });
     const Agenda::Entry entry = Agenda::entry_of(*block, env_.limits.block_rows, /*is_apart=*/!is_full);
     recipes = Agenda::lacking(*index(), entry, recipes, kMostFamiliesAtOnce);
     if (recipes.empty()) continue;
@@ -325,6 +342,10 @@ void TableSums::forget_coming(const rows::Layout& layout, bool all) {
 
 Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const Recipe> recipes, Made made, Instant began,
                          bool is_led) {
+  for (const Digest& function : made.slow) {
+    TH_PROBE("sums.function_proved_slow");
+    counters_.slow.add(function);
+  }
   Index next = *index();
   const std::shared_ptr<const SumsFile> file = TH_TRY(store(std::move(made.bytes), entry, is_led));
   Node node{entry.name, entry.members};

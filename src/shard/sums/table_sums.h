@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "shard/sums/agenda.h"
 #include "shard/sums/cover.h"
@@ -13,6 +14,26 @@ class Counter;
 
 namespace th::sums {
 
+// The functions that have passed kLongestQuickPass on this node. Safe from any thread.
+class SlowFunctions {
+ public:
+  bool has(const Digest& function) const {
+    const std::lock_guard lock(mutex_);
+    return functions_.contains(function);
+  }
+  void add(const Digest& function) {
+    const std::lock_guard lock(mutex_);
+    if (functions_.size() == kMost) functions_.clear();
+    functions_.insert(function);
+  }
+
+ private:
+  static constexpr std::size_t kMost = 4096;  // More than a menu has.
+
+  mutable std::mutex mutex_;
+  std::set<Digest> functions_;
+};
+
 // Of the making of one node's sums.
 struct Counters {
   explicit Counters(Env& env);
@@ -22,6 +43,7 @@ struct Counters {
   std::atomic<Instant> made_at;           // When the latest series of a led partition were.
   std::atomic<std::uint64_t> damage = 0;  // Rises when an order has met a damaged file.
   Images images;
+  SlowFunctions slow;
 };
 
 // The stored sums of one table of one replica. Orders read them while one thread at a time brings them up to date.
@@ -38,6 +60,7 @@ class TableSums {
     // Every node has its series, and no file holds sums of a block that the version lacks, or of another family.
     // Unless it purges, a large crown or index and the removal of files may be left to a step some seconds later.
     bool is_done = false;
+    bool is_slow = false;  // Only slow functions are left, and the next step may take as long as their cap on CPU.
   };
 
   // Whether some partition of the node has completed the first of these families, and not the second.
@@ -68,6 +91,8 @@ class TableSums {
   Result<> discard();
   std::vector<Recipe> recipes_for(const Wish& wish) const;
   void start_over();
+  // Returns whether any of them was not.
+  bool complete(std::span<const Recipe> recipes);
   // Whether some work is put off until then.
   bool rests(Instant until, const Wish& wish);
   const Agenda::Entry* next_entry(const Agenda& agenda, std::span<const Recipe> recipes, const Wish& wish);
@@ -96,8 +121,9 @@ class TableSums {
   Images::Cache cache_;                                                 // Once a version has had a block.
   std::uint64_t last_number_ = 0;
   std::uint32_t unsaved_ = 0;     // Changes that the index on the disk lacks.
-  std::uint64_t state_ = 0;       // A hash of all that the last step depended on. The next three are for it.
+  std::uint64_t state_ = 0;       // A hash of all that the last step depended on. The next four are for it.
   std::size_t made_entries_ = 0;  // The first of the agenda, which lack nothing.
+  bool has_quick_ = false;        // Then only slow functions lack any, and the last counts for those.
   bool is_done_ = false;
   // A long menu gains items all the time, so its making goes round and does not start from the newest stretch again.
   std::uint64_t resumed_at_ = 0;
