@@ -45,6 +45,7 @@ def test_the_slowest_partition_of_a_receipt_is_not_merely_the_largest(sales: Clu
     eventually(lambda: sum(one["rows"] > 0 for one in sales.status()["partitions"]) == 2, "two partitions with rows")
 
     def is_the_one_with_matching_rows() -> bool:
+        sales.call("app/total", {"from": 0}).ok()  # Only a long window gets the function stored sums.
         window = {"from": EARLY_ROWS + 1}
         answer = sales.retrying("POST", "/services/app/total", window, headers={"Tallyhost-Receipt": "full"})
         receipt = sales.retrying("GET", f"/v1/calls/{answer.headers['tallyhost-call-id']}/receipt").ok()

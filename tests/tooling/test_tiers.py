@@ -51,7 +51,7 @@ def test_only_the_sandbox_and_the_top_tiers_touch_the_system():
 # Within these modules, a room includes only the rooms before it, and no file that lies beside the rooms.
 ROOMS = {
     "rows": ["column", "block", "version", "index", "table", "scan"],
-    "shard": ["run", "sums", "tree", "host"],
+    "shard": ["run", "timeline", "sums", "recent", "running", "host"],
     "os": ["disk", "loop", "net", "http", "store", "process"],
     "cluster": ["routing", "membership", "placement", "status"],
     "query": ["postgres", "sql", "run", "catalog", "plan"],

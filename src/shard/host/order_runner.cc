@@ -18,7 +18,7 @@ OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, timeline::Timelines::Ve
     : env_(env),
       scheduler_(scheduler),
       timelines_(env, scheduler, std::move(versions)),
-      sums_(env, scheduler, &recent_) {}
+      sums_(env, scheduler, std::bind_front(&recent::RecentRows::run, &recent_)) {}
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
   if (setup.plain) return scan(std::move(setup), std::move(done));

@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "rows/scan/row_selector.h"
-#include "shard/recent/recent_rows.h"
 #include "shard/run/stage_run.h"
 
 namespace th::sums {
@@ -47,10 +46,10 @@ const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>>
 
 }  // namespace
 
-SumRunner::SumRunner(Env& env, Scheduler& scheduler, recent::RecentRows* recent)
+SumRunner::SumRunner(Env& env, Scheduler& scheduler, Shortcut shortcut)
     : env_(env),
       scheduler_(scheduler),
-      recent_(recent),
+      shortcut_(std::move(shortcut)),
       shelf_(env),
       orders_(env.metrics.counter("sums_orders_total", "Orders that were answered from stored sums")),
       scans_(env.metrics.counter("sums_scans_total", "Orders that stored sums might have served, and that scanned")),
@@ -120,8 +119,8 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
   Subject subject = TH_TRY(subject_for(setup.job));
   const std::shared_ptr<const Menu> menu = menu_();
   const bool comes_again = setup.defers_demand && !menu->find(subject.key);
-  if (recent_ != nullptr && !comes_again && !std::exchange(pending.has_tried_recent, true)) {
-    if (auto outcome = recent_->run(setup, subject, *menu, *demand_)) return *std::move(outcome);
+  if (shortcut_ && !comes_again && !std::exchange(pending.has_tried_shortcut, true)) {
+    if (auto outcome = shortcut_(setup, subject, *menu, *demand_)) return *std::move(outcome);
   }
   absl::InlinedVector<const rows::TableVersion*, 8> tables;
   for (const OrderRun::Shard& shard : setup.shards) tables.push_back(shard.version->find(table));

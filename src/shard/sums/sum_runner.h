@@ -4,10 +4,6 @@
 #include "shard/sums/reading.h"
 #include "shard/sums/shelf.h"
 
-namespace th::recent {
-class RecentRows;
-}
-
 namespace th::sums {
 
 // Answers the orders of `row` stages from stored sums (docs/formats/sums.md). Each has one plan, and one fallback: a
@@ -22,8 +18,10 @@ class SumRunner {
   // Takes an order that sums do not answer. Its Setup::served says why.
   using Fallback = Fn<void(Setup, Done)>;
 
-  // `recent` may be null, and else outlives it.
-  SumRunner(Env& env, Scheduler& scheduler, recent::RecentRows* recent = nullptr);
+  // Gets each order first, on a worker, and may answer it without a visit to its partitions.
+  using Shortcut = std::function<std::optional<OrderRun::Outcome>(const Setup&, const Subject&, const Menu&, Demand&)>;
+
+  SumRunner(Env& env, Scheduler& scheduler, Shortcut shortcut = nullptr);
 
   // Before the first order. Until then nothing has sums. The demand outlives it.
   void attach(Demand& demand, GetMenu menu);
@@ -38,7 +36,7 @@ class SumRunner {
     Done done;
     Fallback fallback;
     bool is_counted = false;
-    bool has_tried_recent = false;
+    bool has_tried_shortcut = false;
     int parkings = 0;
     bool may_scan = false;  // The blocks whose sums are being made.
     Duration worked{};
@@ -57,7 +55,7 @@ class SumRunner {
 
   Env& env_;
   Scheduler& scheduler_;
-  recent::RecentRows* const recent_;
+  const Shortcut shortcut_;  // May be null.
   Shelf shelf_;
   Demand* demand_ = nullptr;
   GetMenu menu_;
