@@ -1,6 +1,6 @@
 # Tops from stored sums: watched keys
 
-[The manual](../docs/watched-keys.md) says what was built. This says why, and what failed.
+[The manual](../docs/sums.md#tops) says what was built. This says why, and what failed.
 
 ## The problem
 
