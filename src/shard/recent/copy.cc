@@ -153,7 +153,9 @@ void CopyKeeper::update(const timeline::Scope& scope, Range window, std::span<co
   } else if (++wishes_ >= kWishesForACopy) {
     if (next->columns != wanted_columns_) begin_afresh();
     wishes_ = kWishesForACopy;
-    if (!next->extend(*scope.moment, window.min, sizes, now)) wishes_ = 0;
+    // The rows may lie far denser than the order has guessed.
+    const bool has_room = next->rows_of(Copy::kFresh) < sizes.most_rows + sizes.layer;
+    if (!has_room || !next->extend(*scope.moment, window.min, sizes, now)) wishes_ = 0;
   }
   std::shared_ptr<const Copy> replaced = std::move(next);  // The last one is freed outside the lock.
   const std::lock_guard lock(mutex_);

@@ -121,7 +121,8 @@ Result<> CopyReading::add_piece(const Piece& piece, std::uint64_t family, const 
     allowed_rows_ -= rows;
     timeline::RowFeed feed(env_, setup_);
     summed.found = layer->put(
-        *part, make_series({feed, summed_input_, moment_.members()[0].table, *sheet, sizes_, stage(), layout, family}));
+        *part, family,
+        make_series({feed, summed_input_, moment_.members()[0].table, *sheet, sizes_, stage(), layout, family}));
   }
   const sums::Series* const series = summed.found;
   if (series == nullptr) {

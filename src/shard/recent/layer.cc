@@ -1,5 +1,7 @@
 #include "shard/recent/layer.h"
 
+#include "base/memory_account.h"
+
 namespace th::recent {
 namespace {
 
@@ -47,12 +49,15 @@ const Sheet::Shared* Layer::put(Part part, Sheet::Shared sheet) {
   return &(slots_.at(key_of(part)).sheet = std::move(sheet));
 }
 
-const sums::Series* Layer::put(Part part, sums::Series series) {
-  if (!series.file) return nullptr;
-  size_bytes_ += series.file->size_bytes();
+const sums::Series* Layer::put(Part part, std::uint64_t family, Result<sums::Series> series) {
   const std::lock_guard lock(mutex_);
-  Slot& slot = slots_.at(key_of(part, series.family));
-  return &(slot.series = std::move(series));
+  Slot& slot = slots_.at(key_of(part, family));
+  if (!series) {
+    if (series.error().code == Code::deadline || series.error().reason == kNoMemory) slot.wishes = 0;
+    return nullptr;
+  }
+  size_bytes_ += series->file->size_bytes();
+  return &(slot.series = *std::move(series));
 }
 
 }  // namespace th::recent

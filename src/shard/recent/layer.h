@@ -48,9 +48,9 @@ class Layer {
   // Each counts a wish if it finds nothing. The caller is chosen only if it `may_make`.
   Wished<Sheet::Shared> sheet(Part part, bool may_make);
   Wished<sums::Series> series(Part part, std::uint64_t family, bool may_make);
-  // These give null for a null sheet or a series without a file, and nobody tries again.
+  // These give null for a null sheet or an error. Nobody tries again, unless the error was only the caller's.
   const Sheet::Shared* put(Part part, Sheet::Shared sheet);
-  const sums::Series* put(Part part, sums::Series series);
+  const sums::Series* put(Part part, std::uint64_t family, Result<sums::Series> series);
   std::uint64_t size_bytes() const { return size_bytes_; }
 
   std::atomic<Instant> used;

@@ -62,6 +62,6 @@ std::uint32_t shortest_step(const Sizes& sizes, const sums::TopLayout* layout, s
   return std::bit_ceil(std::max({sizes.step, rows / kMostSteps, static_cast<std::uint32_t>(for_cells)}));
 }
 
-sums::Series make_series(const SeriesWish& wish) { return Maker(wish).make().value_or(sums::Series{wish.family}); }
+Result<sums::Series> make_series(const SeriesWish& wish) { return Maker(wish).make(); }
 
 }  // namespace th::recent

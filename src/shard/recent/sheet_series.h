@@ -19,7 +19,7 @@ struct SeriesWish {
   std::uint64_t family;
 };
 
-// In memory. It has no file if the function fails, or its records would cost more than the rows.
-sums::Series make_series(const SeriesWish& wish);
+// In memory. It fails if the records would cost more than the rows.
+Result<sums::Series> make_series(const SeriesWish& wish);
 
 }  // namespace th::recent
