@@ -37,6 +37,8 @@ outline that was written before the code. A decision that has been replaced stay
 | [one-read-path.md](one-read-path.md) | deleting the slices, what had to stay, and sums during an upgrade | Current |
 | [recent-rows.md](recent-rows.md) | one copy of recent rows for a host with many small partitions | Current |
 | [watched-keys.md](watched-keys.md) | proving tops from one list of keys and hashed buckets | Current |
+| [large-tallies.md](large-tallies.md) | stored sums for flat tops and other rankings that no bound proves | Current |
+| [variants-on-sums.md](variants-on-sums.md) | every variant on stored sums: the busiest partition, strings, 500 filters and edits | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
 | [cost-of-an-order.md](cost-of-an-order.md) | what stored sums keep in memory, finer steps, and one run of a function for all filters | Current |

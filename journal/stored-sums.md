@@ -97,5 +97,4 @@ Two of those orders could not be compared, as the scan of their older version [f
 
 - The index takes 80 bytes of memory for each block and family: 4.5 MB here, but 130 MB for 1,500 families.
 - A repeated window costs what a new one does, and so more than with slices. The profile has no part whose removal would halve that. A memo of cuts would, and would be a cache again.
-- A top inside a composite order is scanned.
 - Opening a file whose inode is not cached blocks its worker.

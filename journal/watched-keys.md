@@ -35,7 +35,8 @@ We had expected such a host to cost a round. It seldom does: its best keys are t
 | Accounts, an hour | 1; 15; 152 | 1; 76; 364 |
 
 **So sketches of merchants cost the network twice and the coordinator half as much again as a good forecast does.** Their gain is on the hosts, which need no tally at all. The adding of floating bytes is the largest part of the merge.
-At k = 100 a call sends 2.1 MiB, and 3.7 at Zipf 0.8, with relays of 20 hosts. That misses the target of 1 MiB.
+At k = 100 a call sends 2.1 MiB, and 3.7 at Zipf 0.8, with relays of 20 hosts. That misses the target of 1 MiB. Its 541 exact sums alone take 0.8 MiB, so even buckets of four bits would miss it, and they are not built.
+Once anyone had asked for 100, every call sent that much. A shorter top now joins neighbouring buckets: at k = 20 it sends 0.7 to 1.1 MiB, and 1.1 to 1.8 at Zipf 0.8, still in one round.
 
 A local top first sent a ceiling for each partition, so that the coordinator could name those to scan. One ceiling for each host, and a floor in the second run, took a call from 29 KiB to 15.
 
@@ -79,7 +80,7 @@ We had chosen one list so that one pass could serve all filters. The independent
 
 On the busiest partition nine rows in ten are one account's, so a sample's bar rested on a hundred rows. Chance raised it, and the list got 512 buckets. A survey now reads more rows by that key's share, and gives 1,024.
 On 36 M of that partition's rows, the unfiltered tops of a million rows or more that opened a bucket fell from 21% to 5%. Shorter windows there still open nearly always, and then read the large account's rows too: 3.7 ms.
-An extract of the unwatched keys alone would spare those.
+Extracts now hold only the unwatched keys: see [the variants](variants-on-sums.md#the-busiest-partition).
 
 A local top uses the cluster's list too, where each partition's own had been planned. That keeps keys out of the files, and needs no second mechanism. It costs each record 160 sums, most of them zero.
 

@@ -7,8 +7,8 @@
 
 namespace th::sums {
 
-// How many of a table's families one replica makes, in the menu's order, so that their files take about twice as much
-// disk as its blocks at most. It goes by what the files take, since the size of a record depends on the rows.
+// How many of a table's families one replica makes, in the menu's order, so that their files take about three times as
+// much disk as its blocks at most. It goes by what the files take, since the size of a record depends on the rows.
 class Room {
  public:
   // One pass makes this many.
@@ -25,7 +25,7 @@ class Room {
 
   // After any step. If so, its files are to be removed, and half as many families made.
   bool is_overrun(const Use& use, Instant now) {
-    if (use.sums_bytes <= 2 * bound_bytes(use)) return false;
+    if (use.sums_bytes <= bound_bytes(use) / 2 * 3) return false;
     families_ = use.families / 2;
     grows_from_ = now + kRestAfterOverrun;
     return true;
@@ -47,7 +47,7 @@ class Room {
   static constexpr std::uint64_t kLeastBytes = 4_MiB;
   static constexpr Duration kRestAfterOverrun = 10min;
 
-  static std::uint64_t bound_bytes(const Use& use) { return std::max(2 * use.blocks_bytes, kLeastBytes); }
+  static std::uint64_t bound_bytes(const Use& use) { return std::max(3 * use.blocks_bytes, kLeastBytes); }
 
   std::optional<std::size_t> families_;
   Use grown_at_;

@@ -5,7 +5,7 @@
 namespace th::sums {
 namespace {
 
-constexpr std::uint64_t kBlocksBytes = 500_MiB;
+constexpr std::uint64_t kBlocksBytes = 1000_MiB / 3;
 
 // As the keeper uses it, until it rests. Returns how many of the menu's families it then has.
 std::size_t settle(Room& room, std::size_t menu, std::uint64_t each_bytes, Instant now) {
@@ -27,7 +27,7 @@ TEST(Room, TakesAsManyFamiliesAsFitBesideTheBlocks) {
 
 TEST(Room, HalvesThemIfTheFirstAreFarTooLargeAndTriesAgainOnlyMuchLater) {
   Room room;
-  EXPECT_EQ(settle(room, 2000, 100_MiB, {}), 16U);
+  EXPECT_EQ(settle(room, 2000, 100_MiB, {}), 8U);
   EXPECT_EQ(settle(room, 2000, 10000_MiB, {}), 0U);
   EXPECT_EQ(settle(room, 2000, 1_KiB, Instant() + 1min), 0U);
   EXPECT_EQ(settle(room, 2000, 1_KiB, Instant() + 1h), 2000U);
