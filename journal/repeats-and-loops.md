@@ -1,6 +1,6 @@
 # Loops, repeats and loads at the door
 
-Four faults of [the one admission](one-admission.md). The simulator's figures are from `tallysim --overload 12`, where a capacity of about 2,050 calls/s is bound by scans, and one of 550 to 700 by relays.
+Five faults of [the one admission](one-admission.md). The simulator's figures are from `tallysim --overload 12`, where a capacity of about 2,050 calls/s is bound by scans, and one of 550 to 700 by relays.
 
 ## A route that loops closed the door
 
@@ -53,3 +53,23 @@ And the modest principal was charged twice as much for the same calls, because h
 | **A principal may save up one target of CPU** | 0 of 10 | 344 |
 
 So the middle steps showed no gain that ten seeds can tell from luck. Charging CPU time in place of wall time was not tried.
+
+## One of 300 hosts is always slow
+
+On 300 machines, nine hosts in ten had answered after 40 ms, and the last one, another each time, after 100 to 200 more. The door took that for a queue, and let 200 to 300 calls of 2,000 a second pass.
+That wait now counts as the call's own work, less the share that this host has had in such waits lately. So a lone host that is full is not excused, and a storm still waits under 400 ms behind it.
+
+In the unit tests' model, with 100 to 300 ms of such luck at a third of the capacity, 304 of 5,281 calls were on time before, and all after. In the first 3 s of a true storm there, 60 to 80% of the capacity held, and over 90% later.
+It was not the fleet's whole trouble: a dozen machines with 30 to 45% of their time stolen were truly full, which only moving their leaders mends. Several such hosts share the excuse, so their queues can reach twice the target.
+
+## A load beside calls
+
+The plan was to admit bulk writes by the replicas' delay in applying them. But applying runs above the scans, so we expected that delay to stay short while calls starve, and went by the calls' own wait. It is capped at the time of nine hosts in ten, for the reason above.
+
+| Rule, in a model of one host with eight bodies in flight | Outcome |
+|---|---|
+| Double the pause for each byte every 200 ms while calls wait | Calls still waited up to 1 s, and in some cases the load got under a third of the spare time |
+| Go at the floor at once while they wait, and lengthen the pause by half for each spell | Waits under 250 ms. Where one body alone causes a spell, the load stayed near its floor |
+| **The same, counting only spells of twice the wait** | Waits under 250 ms once settled, and over half of the spare time |
+
+The bodies that are in flight when a load begins are not spaced.

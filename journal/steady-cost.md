@@ -9,9 +9,14 @@ And one query of 4 s, repeated for a minute, took an idle cluster's leaders from
 |---|---|
 | The guess is a partition's rows plus three times the mean, in place of a quarter of it | It is the steady cost |
 | Beyond three times the mean, it is twice the rows | At 3.5 of a share of 4, the largest partition's host was given a second one. That partition also bounds every scan and cold start |
-| Only calls that succeed, and that their door expects to take under 20 ms, are sampled | Each host could judge by its own time, but would then drop just the heavy partition's orders, and take it for idle |
+| Only orders that succeed, and are not expensive, are sampled | A first cut was at an expected cost of 20 ms. But that is the wall time of the slowest host, so among 300 with stolen time it could have left nothing to learn from |
 | A host's time is the sum of those orders' | The scheduler's busy time had the expensive calls in it. Its separate count of upkeep went too |
 | Successors are no longer dealt by lot among many partitions | That kept them stable for rehearsals |
+
+## Hosts whose time is stolen
+
+On 300 machines of which some had 13 to 60% stolen, measured balancing left hosts with up to nine partitions. A very slow host sets a high goal, and takers were filled up to it. The search now first tries to leave them at 1.3 shares.
+Among made-up hosts of which one in twenty is four times slower, the most that any led fell from 10, 9 and 8 to 8, 8 and 7. The busiest host's load was the same.
 
 ## A lost zone
 

@@ -20,6 +20,8 @@ constexpr unsigned kLongestChain = 32;
 constexpr double kLeastStep = 0.005;
 // A host this near to a fair share is left alone: it is one partition for one that leads 33. Goals also fall by this.
 constexpr double kNearEnough = 0.03;
+// Of a fair share. One very slow host sets a high goal, and takers that were filled up to it would have no room left.
+constexpr double kRoomyTaker = 1.3;
 // One host in this many may stand by. It is worth this much more on the busiest host, and thrice that once it is there.
 constexpr std::size_t kHostsPerStandby = 5;
 constexpr double kStandbyWorth = 0.15;
@@ -68,6 +70,7 @@ class Leveler {
   Leveled run(Leveling leveling) {
     if (hosts_.empty()) return {};
     Leveled leveled{.fair = fair_load(), .most_before = most()};
+    fair_ = leveled.fair;
     const double goal = std::max((1 + kNearEnough) * leveled.fair, leveling.of_busiest * heaviest_alone());
     if (leveling.price > 0) {
       descend_while_it_pays(goal, leveling);
@@ -185,11 +188,11 @@ class Leveler {
     }
   }
 
-  // Prefers to leave the takers at the goal, and then the shortest chain.
+  // Prefers to leave the takers near a fair share or at the goal, and then the shortest chain.
   bool relieve(Host& host) {
     const double highest = host.load() * (1 - kLeastStep);
     const double lowest = std::min(goal_, highest);
-    for (const double limit : {lowest, (lowest + highest) / 2, highest}) {
+    for (const double limit : {std::min(lowest, kRoomyTaker * fair_), lowest, (lowest + highest) / 2, highest}) {
       for (unsigned links = 1; links <= kLongestChain; links *= 2) {
         trail_.clear();
         host.seen_in = ++search_;
@@ -245,6 +248,7 @@ class Leveler {
   std::vector<Host*> leader_;
   std::vector<std::pair<std::size_t, Host*>> trail_;  // The present search's hand-overs, with who gave.
   std::uint64_t search_ = 0;
+  double fair_ = 0;
   double goal_ = 0;
   std::vector<std::size_t> heavy_;
 };

@@ -214,6 +214,19 @@ TEST(PlanningLeaders, AHostThatWasSlowOnceGetsItsShareBackThoughEachOrderHasACos
   }
 }
 
+TEST(PlanningLeaders, RelievesHostsWhoseTimeIsStolenAndBuriesNoOther) {
+  for (const std::uint32_t nodes : {300, 301, 302}) {
+    Plant plant(nodes, 1200, 10);
+    plant.restless = true;
+    plant.busy = 0.15;
+    for (auto& [id, factor] : plant.slowness) factor = id.value * id.value % 97 < 5 ? 4 : 1;
+    const double before = plant.most_busy();
+    plant.run(1min);
+    EXPECT_LE(plant.most_busy(), 0.85 * before) << nodes;
+    for (const auto& [id, factor] : plant.slowness) EXPECT_LE(plant.led_by(id), 8) << nodes;
+  }
+}
+
 TEST(PlanningLeaders, SlowMachinesLeadLess) {
   Plant plant(12, 1200, 10);
   plant.vary_speeds();

@@ -193,10 +193,9 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   auto on_outcome =
       [this, deadline, coordinator = accepted.coordinator, report = std::move(report), arrived = accepted.arrived,
        fenced = accepted.wave->fenced, wants_receipt = accepted.job.wants_receipt,
-       is_cheap = Duration(accepted.order.priority->cost_us) <= Scheduler::kLongTask,
        job = accepted.order.targets.keys ? 0 : checksum(accepted.order.job)](OrderRun::Outcome outcome) mutable {
         report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
-        record_load(report, outcome, is_cheap);
+        record_load(report, outcome);
         complete(report, std::move(outcome), coordinator, deadline, wants_receipt, job);
         reply(coordinator, std::move(report), deadline);
       };
@@ -213,10 +212,8 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
   composites_.run(std::move(setup), std::move(on_outcome));
 }
 
-// `is_cheap` is the door's word, so that all hosts pass over the same calls.
-void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outcome, bool is_cheap) {
-  const bool is_steady =
-      is_cheap && outcome.disclosure && !outcome.dear && outcome.worked <= env_.limits.call_wait_target;
+void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outcome) {
+  const bool is_steady = outcome.disclosure && !outcome.dear && outcome.worked <= env_.limits.call_wait_target;
   for (std::size_t shard = 0; shard < std::min(outcome.details.size(), report.covered.size()); ++shard) {
     const CoveredDetail& detail = outcome.details[shard];
     meter_.record(report.covered[shard].partition, detail.rows, detail.run_us, is_steady);

@@ -56,7 +56,7 @@ class ShardHost {
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
-  void record_load(const Report& report, const OrderRun::Outcome& outcome, bool is_cheap);
+  void record_load(const Report& report, const OrderRun::Outcome& outcome);
   void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_receipt,
                 std::uint64_t job);
   KeptStore::Origin origin_of(const Report& report, std::uint64_t job) const;
