@@ -426,6 +426,9 @@ class Run:
         self._table.append_with(upset.cells)
         time.sleep(SUMS_WAIT_S)
         self._repeat_sql()
+        self._rankings = upset.later
+        self._repeat_sql()
+        self._rankings = upset.rankings
         self.outcome.counts["upsets"] += 1
 
     def _spoil_sums(self) -> None:

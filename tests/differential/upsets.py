@@ -16,6 +16,7 @@ SEALING_ROWS = 300  # More than a memory table holds.
 @dataclass(frozen=True)
 class Upset:
     rankings: list[Ranking]
+    later: list[Ranking]  # Their windows are new, so that stored sums answer them and no running tally does.
     cells: list[dict[int, Cell]]  # Of the new rows, by column.
 
 
@@ -34,7 +35,10 @@ def draw_upset(random: Random, schema: Schema, rows: list[Row]) -> Upset | None:
     number = random.randrange(10**9)
     outsider = f"outsider-{number}" if schema.columns[key].type is Type.STRING else number
     starts = [None, *sorted(row[AXIS] for row in rows)[:2]]
+    axis = sorted(row[AXIS] for row in rows)
+    cuts = [axis[int(len(axis) * random.uniform(low, low + 0.05))] for low in (0.3, 0.55, 0.75)]
     return Upset(
-        [Ranking(schema, key, value, "sum", True, since, 1) for since in starts],
+        [Ranking(schema, key, value, "sum", down, since, 1) for down in (True, False) for since in starts],
+        [Ranking(schema, key, value, "sum", down, since, 40) for down in (True, False) for since in cuts],
         [{key: outsider, value: each} for each in (*leader, 1)] + [{value: 0}] * SEALING_ROWS,
     )
