@@ -32,7 +32,7 @@ A record of 200,000 keys takes 1 MB, so a byte a row allows one for eight blocks
 | A running tally starts from them, and remembers its base's best keys | Not timed apart. The mix on half of `share` then had 99.99% of 500 calls/s on time. Before, each call wrote out all 200,000 keys to rank them |
 | A family that is large in one stretch tries no further block | The first version made 4,579 passes over 1,016 blocks, nearly all to find the tallies too large. The making took 73 s for the year, and then 40 s for half of it with the summaries and under more load. So no gain is shown |
 | Large series are made last | Not timed. On `reports` they had held up the sums of 97% of the calls |
-| 48 running tallies of a family in place of 16 | Not timed. At 800 calls/s, starts took 62% of the host, and most were of calendar windows |
+| 48 running tallies of a family in place of 16 | No gain is shown. With 16, starts took 62% of the host at 800 calls/s, and we took most for calendar windows. The one run with 48 was worse, at a load of 190 against 70 |
 
 ## What is left
 
