@@ -59,6 +59,7 @@ class Bench {
  public:
   explicit Bench(const Options& options)
       : hosts_(options.hosts), replaces_a_second_(options.replaces_a_second * options.played), world_(options.seed) {
+    env_.level = kStagingLevel;
     const auto [hosts, played] = std::pair(options.hosts, options.played);
     for (std::uint32_t host = 0; host < played; ++host) {
       runners_.emplace_back(env_, scheduler_, [this](PartitionId id) { return (*versions_)[id.value]; });

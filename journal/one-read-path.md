@@ -27,7 +27,7 @@ Until `upgrade finish` nothing new may be sent, so there is no shared menu and n
 | **That, started from the recipes on the node's disk** | Chosen. A top lists its watched keys, with its highest bucket as the ceiling of all others, which 0.8.0 understands. A later round that needs more is a scan |
 
 At the finish each host gets other watched keys. It goes on with its own until it has the sums of those.
-The simulator shows that such a host answers from sums and sends nothing new. **No upgrade was timed at the peak, and no test covers the finish with sums in use.**
+The simulator shows that such a host answers from sums and sends nothing new. It scans no top across the finish, though its tops have too few keys for lists. **No upgrade was timed at the peak.**
 
 ## Slow functions
 

@@ -187,6 +187,23 @@ TEST_P(StoredSumsBeforeTheirLevel, EachHostHasItsOwnMenuAndSendsNothingNew) {
   EXPECT_THAT(net.held(), testing::IsEmpty());
 }
 
+TEST_P(StoredSumsBeforeTheirLevel, NoTopIsScannedAfterTheFinish) {
+  for (const NodeId node : bed.nodes()) bed.release(node) = {"0.9.0", kStagingLevel - 1, kStagingLevel};
+  restart_all();
+  const auto ask_for_tops = [this](int times, Duration between) {
+    for (; times > 0; --times, world.run_for(between))
+      ASSERT_THAT(call({.k = 2, .least_amount = kPersonal}), HasStatus(200));
+  };
+  ask_for_tops(10, 3s);
+  const double scans = total("sums_scans_total");
+  const double orders = total("sums_orders_total");
+  ASSERT_THAT(bed.fetch(kGateway, {"POST", "/v1/cluster/upgrade"}), testing::Optional(HasStatus(200)));
+  ask_for_tops(100, 300ms);
+  EXPECT_EQ(total("sums_scans_total"), scans);
+  EXPECT_GE(total("sums_orders_total"), orders + 100);
+  EXPECT_EQ(total("sums_menu_items"), kShape.nodes);
+}
+
 TEST_P(StoredSumsBeforeTheirLevel, TheRecipesOf080BecomeTheMenuAndItsFilesGo) {
   ask_until_all_have_sums();
   const NodeId host = bed.leader(kGroup);

@@ -309,7 +309,9 @@ class Host {
   static Env& boot(fake::World& world, unsigned cores, std::uint64_t row_cache_bytes) {
     world.limits().row_cache_bytes = row_cache_bytes;
     if (cores != 0) world.host(NodeId(1)).pace.cores = cores;
-    return world.boot(NodeId(1));
+    Env& env = world.boot(NodeId(1));
+    env.level = kStagingLevel;
+    return env;
   }
 
   struct Runners {
