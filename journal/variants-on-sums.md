@@ -5,7 +5,7 @@
 ## The figures
 
 **No goodput was measured, so no target is shown to be met.** The machine's 32 cores had a load of 60 to 220, and a call cost a gateway about 2.5 times what it does on a quiet one. These runs find cliffs, and compare a variant with the base.
-Each is one run of 20 s on half of `share` (66 M rows), on one core and in 4 GiB, after 35 s at half the rate from no sums. About 1,300 answers of each were compared with the oracle in full, and none was wrong.
+Each is one run of 20 s on half of `share` (66 M rows), on one core and in 4 GiB, after 35 s at half the rate from no sums. Unless a row says otherwise, 800 to 1,700 answers of each were compared with the oracle in full, and none was wrong.
 They were of builds from the last hour of this work. *Slices* is the [goodput of 0.7.0](figures-of-0.7.md) on all of `share` and a quiet machine, so it does not compare with the other columns.
 
 | Variant | Slices | Before these changes | Offered | On time | Host's µs a call | Sums, MB | Target |
@@ -31,7 +31,7 @@ The first six rows show no cliff. The tops by count of `reports` are tops like a
 ## The busiest partition
 
 One account has nine rows in ten, so a top of accounts over a day rests on few rows, and opens a bucket. It then scanned the large account's rows too. An extract now leaves out the watched keys, whose sums the records have.
-That is 5% of the rows here, so every filter gets one, for 2.6 bytes a row more. Opening fell to a fifth of a top's time, and class G's p99 from 102-233 ms to 85-92.
+By calculation 5% of the rows are left here, so every filter gets one, for 2.6 bytes a row more. Opening fell to a fifth of a top's time, and class G's p99 from 102-233 ms to 85-92.
 The mean did not move, as the keeper took 40% of the host in both runs: it wrote the whole crown and index after each scrubbed block. That was mended afterwards, and this ledger was not run again.
 
 Without the watched keys' entries, nothing shows whether one with a sum of zero has rows. That matters only if fewer than k keys are positive, and such an order scans. A very rare filter keeps all its entries, as its windows would be long.
