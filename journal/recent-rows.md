@@ -36,15 +36,17 @@ These were chosen on paper and built together. **None was switched off to time i
 
 ## Figures
 
-`order_bench 4000 2400` plays 12 hosts on one core of an AMD EPYC virtual machine, at a load of 60. It is one run, and about 400 answers were compared with a scan's.
+`order_bench 4000 2400` plays 12 hosts on one core of an AMD EPYC virtual machine, at a load of 160. It is one run, and about 400 answers were compared with a scan's.
 
 | ms a call, over all hosts: scan; copy | No filter | Amount | Risk | Country |
 |---|---|---|---|---|
-| B, summary | 21.4; 0.69 | 17.0; 1.73 | 18.6; 1.75 | 16.1; 1.05 |
-| C, top of accounts | 61.9; 0.97 | 43.3; 2.81 | 43.2; 3.25 | 16.8; 2.60 |
-| D, top of merchants | 42.3; 0.98 | 27.6; 2.84 | 43.9; 2.98 | 16.2; 3.62 |
+| B, summary | 23.4; 0.86 | 20.3; 2.04 | 22.4; 2.15 | 23.1; 1.23 |
+| C, top of accounts | 65.9; 1.15 | 44.6; 3.15 | 44.5; 4.09 | 23.5; 3.72 |
+| D, top of merchants | 54.2; 0.99 | 33.2; 2.94 | 56.0; 3.09 | 19.4; 3.89 |
 
-The mean is 1.54 ms, or 128 µs an order, against the estimate of 90. An order with a threshold reads 4,000 to 10,000 rows.
+The mean is 1.80 ms, or 150 µs an order, against the estimate of 90. An order with a threshold reads 4,000 to 10,000 rows.
+
+A first run had 1.54 ms at a load of 60, and by mistake the replies of level 2. Those need whole tallies for later rounds, which added 7 ms to a top of merchants by country. With sketches they add 0.14.
 
 8646e1e2 with slices and 5c0a324c ran in turn on an otherwise idle machine of that kind with 32 cores. Each run checked over 4,300 answers, and none was wrong.
 
@@ -61,6 +63,6 @@ The search goes in steps of 9%. Other changes lie between the two commits, so th
 
 ## What is left
 
-- The coordinator's later rounds for a top of merchants by country take 7 ms a call, twice what the hosts' first replies do. No forecast helps a rare value.
+- A filtered order costs three times an unfiltered one. Its rows at the cuts are the likely cause, but no profile was taken.
 - A window that starts over 2.6 million rows ago visits every partition. Slices kept the sum of such a window if it repeated. That loss was not measured.
 - A host with fewer than 16 partitions has no copy, so a new threshold is a scan there. The limit was not tuned.
