@@ -182,7 +182,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [cost-of-0.4.md](cost-of-0.4.md) | the same for 0.4.0 |
 | [cost-of-0.5.md](cost-of-0.5.md) | the same for 0.5.0 |
 | [cost-of-0.6.md](cost-of-0.6.md) | the same for 0.6.0 |
-| [host-profile.md](host-profile.md) | where a host on the stored tree spends its time |
+| [host-profile.md](host-profile.md) | where a host spends its time, beside the least that it could; cold reads, the scrub and wake-ups |
 | [edges.md](edges.md) | a budget for each class of `history`, and what made the edges of windows cheaper. Of slices, whose code is in 8646e1e2 |
 | [fresh-windows.md](fresh-windows.md) | the roofline of a window without a kept sum, shortlists of keys, and why finer leaves did not pay. Of slices, whose code is in 8646e1e2 |
 | [ladders.md](ladders.md) | prefix sums for the blocks that windows cut, and why compiling by a profile gained little. Of slices, whose code is in 8646e1e2 |
