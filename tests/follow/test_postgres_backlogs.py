@@ -36,6 +36,10 @@ PRUNED = {
         "begin; insert into $ values (50, 1, 1); truncate $_next; commit; vacuum full $_next",
     ),
     "lost_and_gained": (PARTITIONED, f"truncate $_old; {ATTACH}"),
+    "moved_and_truncated": (
+        PARTITIONED,
+        "create table $_3 partition of $ default; update $ set id = 100 where id = 1; truncate $_3",
+    ),
     "gained_and_updated": (PARTITIONED, f"truncate $_old; {ATTACH}; update $ set step = 2 where id = 100"),
     "gained_and_deleted": (PARTITIONED, f"truncate $_old; {ATTACH}; delete from $ where id = 100"),
     "gained_and_rewritten": (PARTITIONED, f"truncate $_old; {ATTACH}; alter table $ alter other type bigint"),
@@ -195,6 +199,15 @@ def test_a_truncated_partition_is_noticed_between_two_looks(cluster: Cluster, se
         assert not pair.catches_up(follower)
         assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 1, None), (6, 1, 1, None)]
         pair.check_broken(follower, "truncated")
+
+
+def test_a_partition_that_came_and_went_hides_no_truncation(cluster: Cluster, server: Postgres) -> None:
+    backlog = f"{ATTACH}; update $ set id = 7 where id = 100; drop table $_3; truncate $_old"
+    pair = migrated_unwatched(cluster, server, PARTITIONED, backlog)
+    with pair.follow() as follower:
+        assert not pair.catches_up(follower)
+        assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 1, None), (6, 1, 1, None)]
+        pair.check_broken(follower, "dropped or detached")
 
 
 NEEDLESS = {

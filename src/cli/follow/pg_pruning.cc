@@ -35,9 +35,20 @@ Result<> PgPruningCheck::compare(PgRowCount copied) {
   if (checksum(now.publication) != earlier_.catalog.publication_hash) return in_doubt("its publication has changed");
   PgRowCount logged = earlier_.count;
   PgRowCounter counter(look_.table, logged);
+  // A partition is described just before its first change. One that has come and gone took its rows along.
+  bool is_of_no_part = false;
+  const auto check_part = [&](const pg::Message& message) -> Result<> {
+    if (const auto* const relation = std::get_if<pg::Relation>(&message))
+      is_of_no_part = is_of_no_part || std::ranges::count(look_.parts, relation->id, &PgLook::Part::id) == 0;
+    if (std::holds_alternative<pg::Truncate>(message)) is_of_no_part = false;
+    const auto* const change = std::get_if<pg::Change>(&message);
+    if (change == nullptr || !std::exchange(is_of_no_part, false) || change->relation != look_.table) return {};
+    return broken_off("a partition of {} has been dropped or detached", look_.name);
+  };
   TH_TRY(read_log_again(
       session_.connection, earlier_, position_,
       [&](const pg::Message& message) -> Result<bool> {
+        TH_TRY(check_part(message));
         if (new_parts_) TH_TRY(or_doubt(new_parts_->take(message)));
         return counter.take(message) >= copied.through;
       },

@@ -91,7 +91,9 @@ Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now) {
   std::vector<PgLook::Part> known = known_first(now, before);
   known.resize(before.parts);
-  return now.is_partitioned && hash_files(known) != before.files_hash;
+  const auto has_later_file = [](const PgLook::Part& part) { return part.file != 0 && part.file != part.id; };
+  return now.is_partitioned &&
+         (hash_files(known) != before.files_hash || std::ranges::any_of(new_parts(before, now), has_later_file));
 }
 
 std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now) {

@@ -48,8 +48,8 @@ struct PgCatalogHash {
 // Of all changes since `before`, only a new partition lets it go on, if that was never attached and has its first file.
 Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema);
 
-// The log has no truncation of a partition, and in the catalog that looks like VACUUM FULL. So if a partition that
-// `before` knew has another file, or has been attached again, only a count can show that a copy erases no history.
+// The log has no truncation of a partition, and in the catalog that looks like VACUUM FULL. So if a partition has
+// another file than it had, or has been attached again, only a count can show that a copy erases no history.
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now);
 // Those that have come since `before`.
 std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now);
