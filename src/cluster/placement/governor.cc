@@ -35,6 +35,17 @@ std::size_t moves_for(std::uint32_t slack_percent) {
   return std::max((static_cast<int>(slack_percent) - kUncountedPercent) / kPercentForAMove, 1);
 }
 
+// A size of zero counts only if it has just been told.
+bool knows_all_sizes(const Catalog& catalog, std::vector<std::uint64_t> size_bytes, const std::vector<Beat>& beats) {
+  for (const Beat& beat : beats) {
+    if (!beat.sample) continue;
+    for (const auto& [id, led] : beat.sample->led) {
+      if (id.value < size_bytes.size()) size_bytes[id.value] = 1;
+    }
+  }
+  return catalog.tables.empty() || std::ranges::count(size_bytes, 0U) == 0;
+}
+
 Bytes roster_of(const Catalog& catalog) {
   Bytes roster;
   abi::Writer writer(roster);
@@ -212,7 +223,11 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (may_have_forgotten && context_.catalog->disowns_forgotten_tables)
     return commit(Govern{.seen_version = context_.catalog->version, .may_have_forgotten = true});
   if (with_samples) weigh(beats);
-  if (with_samples && plan_due()) plan();
+  if (with_samples && plan_due()) {
+    // A plan that took some partitions to be empty would trade replicas, and the next would trade them back.
+    const bool gives_up = context_.env.loop.now() >= plan_at_ + 2 * context_.env.limits.absent_after;
+    if (gives_up || knows_all_sizes(*context_.catalog, leader_planner_.stored_bytes(), beats)) plan();
+  }
   advance();
   Govern govern = decide(before, beats);
   give_notice(govern.placed, beats);

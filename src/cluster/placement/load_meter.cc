@@ -36,6 +36,7 @@ cluster::HostSample LoadMeter::take() {
                              .loop_us = std::max(span - since(rested_, env_.loop.rested()), 0us).count()};
   for (const GroupId group : replicas_.groups()) {
     if (kind_of(group) != GroupKind::partition || !replicas_.leads(group)) continue;
+    if (!replicas_.machine(group)) continue;  // It is still opening its files, and would seem empty.
     const PartitionId id = partition_of(group);
     cluster::PartitionSample& led = sample.led[id];
     if (id.value < partitions_.size()) led = partitions_[id.value];

@@ -55,7 +55,7 @@ struct Recipe {
   const Family* family = nullptr;
   const TopLayout* layout = nullptr;
   bool is_large = false;  // Some stretch has a large series of it, so all get one, and their blocks are not tried.
-  bool is_slow = false;  // Its function has taken longer than kLongestQuickPass. Its sums come after all others.
+  bool is_slow = false;   // Its function has taken longer than kLongestQuickPass. Its sums come after all others.
 };
 
 }  // namespace th::sums
