@@ -73,3 +73,8 @@ The plan was to admit bulk writes by the replicas' delay in applying them. But a
 | **The same, counting only spells of twice the wait** | Waits under 250 ms once settled, and over half of the spare time |
 
 The bodies that are in flight when a load begins are not spaced.
+
+## Not measured
+
+No rack ran these changes. So the storms of a crowd and after a restart, the pace of a load, and the faults at the peak have no new figures from real processes.
+With relays as the simulator's bottleneck, a storm keeps 85% of the goodput of 703 calls/s, and 66% in its worst second. Its test assumes 420.
