@@ -100,7 +100,8 @@ outline that was written before the code. A decision that has been replaced stay
 | [sql.md](sql.md) | asking in SQL without a compiler or a second engine | Current, but for [quotients](exact-quotients.md) and [the plan](relational-tree.md) |
 | [relational-tree.md](relational-tree.md) | joins, windows and rows above the stages | Current |
 | [postgres-protocol.md](postgres-protocol.md) | serving PostgreSQL's clients through the path of a call | Current |
-| [sql-functions.md](sql-functions.md) | zones, strings, wide numbers, percentiles and distinct counts | Current |
+| [sql-functions.md](sql-functions.md) | zones, strings, wide numbers, percentiles and distinct counts | Current, but for [distinct counts](sql-for-tools.md#distinct-values) |
+| [sql-for-tools.md](sql-for-tools.md) | PostgreSQL's catalog, dependent subqueries, distinct counts in a shuffle, and a query's reuse | Current |
 | [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |
 | [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key | Replaced by [sources.md](sources.md) |

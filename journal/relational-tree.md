@@ -65,7 +65,7 @@ Beside real hosts of 0.8.0, with only the gateway or one more node upgraded, 1,7
 ## Left open
 
 - A query's stages run one after another, each on its own snapshot. Independent ones could run together.
-- Groups of groups by the partition key, as in a histogram of payments per card, still send a group for each key. Hosts could finish those too.
+- Groups of groups by the partition key, as in a histogram of payments per card, still send a group for each key at first. Hosts now finish those once that has met a cap.
 - A top of rows by a string makes a key for every row, as only a number can be compared with the bar first.
 - Relations have 128 bits a cell, and rows are copied into them one by one. A window on the hosts takes about 450 ns a row.
 - A join by the partition key keeps one partition of a table in memory. A merge of both in order of the key would have no such bound.

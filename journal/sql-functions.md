@@ -41,7 +41,7 @@ So it proves the answer for its own snapshot, and earlier rounds are only hints.
 ## Distinct values
 
 They are counted in 5 or 24 passes, each for one range of hashes. Each pass also adds up the 64-bit hashes of all of a group's values, and the answer stands only if those sums agree. So it is refused while writes change the values, and each pass is a scan.
-A shuffle between hosts would need neither, and is the better design. It was not built.
+A shuffle between hosts would need neither, and is the better design. It [has since replaced the passes](sql-for-tools.md#distinct-values).
 
 ## Figures
 

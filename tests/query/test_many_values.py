@@ -73,7 +73,8 @@ def test_groups_and_first_rows_of_many_keys_stay_on_their_hosts(start_cluster: S
         f"select count(*) from ({groups} from t where flag or id > 9 group by 1, 2 having min(score) > 5) v",
         "select distinct on (kind, flag) id, note from t order by kind, flag, price desc, id",
         "select id from (select id, rank() over (partition by kind order by ts) as r from t) v where r < 4 order by 1",
-        "select sid, (select id from t where account = sid order by ts, id limit 1) from t_accounts where sid < 9 order by 1",
+        "select sid, (select id from t where account = sid order by ts, id limit 1) "
+        "from t_accounts where sid < 9 order by 1",
         "select id, (select sum(amount) from t where id = o.id + 1) from t o where id < 5 order by 1",
     ):
         assert twins.compare(sql) == "rows"
