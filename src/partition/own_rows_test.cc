@@ -47,22 +47,24 @@ TEST_F(OwnRows, AWriteAmongManyTablesRenewsOnlyThoseNearItsOwn) {
   boot();
   const Schema schema{.columns = {{kFirst, "key"}}, .partition_by = kFirst, .primary_key = {kFirst}};
   constexpr std::uint32_t kTables = 100;
+  constexpr std::uint32_t kInAGroup = 16;
+  const auto id_of = [](std::uint32_t number) { return TableId(number * (TableGroup::kIds / kInAGroup)); };
   for (std::uint32_t id = 1; id <= kTables; ++id) {
-    ASSERT_TRUE(replica->apply(PutTable{TableId(id), 1, schema}));
-    ASSERT_TRUE(write(TableId(id), schema, {{std::int64_t{id}}}));
+    ASSERT_TRUE(replica->apply(PutTable{id_of(id), 1, schema}));
+    ASSERT_TRUE(write(id_of(id), schema, {{std::int64_t{id}}}));
   }
   const auto before = replica->partition().version();
-  ASSERT_TRUE(write(TableId(40), schema, {{std::int64_t{0}}}));
-  ASSERT_TRUE(replica->apply(DropTable{TableId(41)}));
+  ASSERT_TRUE(write(id_of(40), schema, {{std::int64_t{0}}}));
+  ASSERT_TRUE(replica->apply(DropTable{id_of(41)}));
   const auto after = replica->partition().version();
   std::uint32_t renewed = 0;
   for (std::uint32_t id = 1; id <= kTables; ++id) {
-    const rows::TableVersion* const table = after->find(TableId(id));
-    EXPECT_EQ(before->find(TableId(id))->live_rows(), 1);
+    const rows::TableVersion* const table = after->find(id_of(id));
+    EXPECT_EQ(before->find(id_of(id))->live_rows(), 1);
     EXPECT_EQ(table != nullptr ? table->live_rows() : 0, id == 40 ? 2 : id == 41 ? 0 : 1);
-    renewed += table != before->find(TableId(id)) ? 1 : 0;
+    renewed += table != before->find(id_of(id)) ? 1 : 0;
   }
-  EXPECT_EQ(renewed, TableGroup::kIds);
+  EXPECT_EQ(renewed, kInAGroup);
   EXPECT_EQ(after->table_versions().size(), kTables - 1);
 }
 

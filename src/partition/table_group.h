@@ -12,7 +12,8 @@ struct Contents;
 // Those of a partition's tables that have neighbouring ids, at one moment. A write makes its own group again, and the
 // partition's versions share the others. Immutable, and all lists ascend by id.
 struct TableGroup {
-  static constexpr std::uint32_t kIds = 16;
+  // Ids are random, so this makes eight groups of tables, and eight of those that have been replaced.
+  static constexpr std::uint32_t kIds = 1U << 28U;
   static std::uint32_t number_of(TableId table) { return table.value / kIds; }
 
   TableGroup(const Contents& contents, std::uint32_t number);
