@@ -5,7 +5,28 @@
 [Stored sums](stored-sums.md) made a fresh window cheaper than slices did, and a repeated one over twice as expensive. With the slices [gone](one-read-path.md), that was a loss for most calls.
 On a true host at its peak, wide orders took 32% of the core, a third of it in 38 reads of the page cache an order. Making sums took all that was left, for minutes.
 
-The aim was 40 µs for a trailing window and 100 for any other, with nothing kept for a window. **That is missed by two to four times.** RESULT
+The aim was 40 µs for a trailing window and 100 for any other, with nothing kept for a window. **That is missed by three to five times, and `share` holds about 6,000 calls/s of the 10,000.**
+The mix costs about what it did with slices at 2,000 calls/s, and more at the limit, where slices still answered 7,500 in two runs of three.
+
+## Against slices
+
+8646e1e2 with slices and 15c9c3a5 ran in turn, three times each, on the idle machine. Each had a folder of its own, whose first run began without slices or sums. Calendar windows kept their zone, which favours slices.
+A run had 30 s at 2,000 calls/s, or 45 the first time, and then each row for 3 to 8 s. About 4,000 answers a run were checked exactly, at 6,000 calls/s, and none was wrong.
+
+| | Slices | Stored sums |
+|---|---|---|
+| F at 4,000 calls/s, µs of the scan threads | 47, 43, 38 | 122, 128, 138 |
+| G at 3,000 | 84, 77, 82 | 205, 185, 164 |
+| H at 2,000 | 168, 196, 173 | 264, 263, 263 |
+| I at 700 | 863, 921, 1,011 | 517, 516, 499 |
+| The mix at 2,000, µs of all threads | 362, 275, 278 | 485 while it still made sums, 279, 269 |
+| On time at 6,000, % | 100, 100, 84 | 94, 91, 100 |
+| On time at 7,500, % | 85, 100, 100 | 89, 93, 79 |
+| On time in the first 45 s from nothing, % | 77 | 69, and 92 in the next 6 s |
+| The process, MiB | 1,100-1,170 | 660-710 |
+
+An earlier run there, of fa1494ec, had 94, 180, 250 and 405 for the four classes, at rates of 5,000, 4,000, 3,000 and 2,000. So the changes after it show no gain on that machine, and F was dearer. Rates and the newest blocks differed, and we did not establish the cause.
+`true-host` and `hot-share` were not timed after these changes.
 
 ## Method
 
