@@ -1,6 +1,6 @@
 # The promises of 0.9.0
 
-There were two checks: of swaps, loads and rescues, and later of [stored sums, the admission and SQL](#stored-sums-the-admission-and-sql). Neither met a loss or a wrong answer in a record.
+There were three checks: of swaps, loads and rescues; of [stored sums, the admission and SQL](#stored-sums-the-admission-and-sql); and of [sums alone, PostgreSQL's protocol and the standby](#sums-alone-postgresqls-protocol-and-the-standby). None met a loss or a wrong answer in a record.
 
 A model that had written none of the code listed what this release adds, changes and withdraws, and judged the records of 12 runs on real processes: 59,471 answers and 554 swaps, with no violation.
 One new promise was broken, which came from reading the code: a purge missed a stage that a rescue had forgotten. It is mended. S4 fails as before.
@@ -223,3 +223,71 @@ No promise was broken in 66,552 answers and 339 faults, and every run recovered 
 | `sim/held_refusal_cases_test.cc`, `call/window_test.cc` | What went belonged to early retries and to a window for each route |
 | `sums/sum_runner_test.cc` | As strict. A reference scan that has lost its files gets copies of them |
 | `tools/faultrun` | Stricter, as it spoils sums too. It runs at 50, so slices get half as many of its calls |
+
+## Sums alone, PostgreSQL's protocol and the standby
+
+A third model that had written none of the code judged 21 records with 68,352 answers. None had a loss or a wrong answer. Three runs [missed a limit of time](#late-runs).
+The machine's load was 60 to 190 on 32 cores. That starved the nodes' compiler, so after the first run a wrapper gave them its earlier output for the same module. `block_rows` was 128.
+
+| Cluster and faults | Commit | Faults | Answers | Orders from sums |
+|---|---|---|---|---|
+| **50 nodes and 1,200 partitions** | a75ae099 | 2 | 1,141 | 16,647 |
+| A standby and a planned promotion under load. Kills, pauses, cuts, empty and old disks on both sides | a75ae099 | 19 | 5,575 | 13,747 |
+| The same with a primary that is killed for good; twice | a75ae099, a27c1511 | 36 | 11,229 | 20,559 |
+| The same, with a standby that is paused for up to 40 s | a27c1511 | 41 | 2,630 | 4,028 |
+| Corrections, expiry, swaps and deploys, with spoilt files of sums | a27c1511 | 18 | 2,476 | 4,354 |
+| 5 nodes; a draw from most faults | a75ae099 | 24 | 3,262 | 7,652 |
+| The loss of unsynced bytes | a75ae099 | 33 | 1,649 | 3,145 |
+| Gateways and relays; every type, and racing writes | a75ae099 | 20 | 3,578 | 15,867 |
+| An archive, and restores | a75ae099 | 6 | 2,349 | 3,832 |
+
+The counts below are of these ten runs, in which copies of recent rows answered another 18,947 orders, and 3,604 answers raced so many writes that they were not judged.
+Ten earlier runs, up to c6e32fa2, had the same kinds of fault; one had only SQL over the protocol, and one 48 partitions on 3 nodes. The last run was the upgrade. In each standby's run its catalog's leader was killed during the fill and the promotion.
+
+| Id | Promise | Verdict |
+|---|---|---|
+| D1 | Acknowledged writes survive | held, 24,679 |
+| F1, K1 | A call sees every acknowledged write, and each partition once | held, 16,642 |
+| F3 | No answer lacks what an earlier one showed | held, 18,104 |
+| K4 | Tops are exact | held, 2,009 |
+| W10 | The first call after a write's deadline settles it | held, 2,286 |
+| O1 | A key has one result | held, 5,303 |
+| K3 | Refusals are typed | held, 27,837. A query whose table is dropped meanwhile can get `500 table_missing`, which the manual now says |
+| SS1 | **Changed:** sums, recent rows and running tallies are the only shortcuts, and are exact and fresh | held, 292 whose receipt said `sums`. No count shows whether running or large tallies served |
+| SW1, SW2 | A call sees one generation whole, and never an earlier one | held, 1,891 |
+| PW1 | SQL over the protocol is exact and fresh: simple, prepared, binary, `COPY` and cursors | held, 3,097. Only with psycopg, and without TLS |
+| PW2 | After a revocation or the loss of a right, no open connection, prepared statement or unread cursor gives a row | held, 598 |
+| PW3 | Faults end a connection, or give an error that may be retried | held, 656 |
+| PW4 | A new token logs in on every node | held, 624 |
+| ST1 | A standby's answer has every write acknowledged by its `Tallyhost-As-Of`, and nothing that was not sent | held, 7,091 |
+| ST2 | It has the stored results of that time | held, 1,317 |
+| ST3 | And its swaps, drops, columns and deploys. A revocation reaches it within `token_lease` | held, 8,794 |
+| ST4 | It takes no write, change or keyed call | held, 1,404 |
+| ST5 | Over the protocol it is no older than `token_lease` | held, 150 |
+| ST6 | A planned promotion loses nothing, and keys replay their bytes | held in this run and an earlier one, each judged as one history. The repeat of a request for a token is refused, which the manual now says |
+| ST7 | The old primary then acknowledges nothing, also after a restart. One that was dead stops once it is back | held, 51 |
+| ST8 | After an unplanned one, rows, results and keys are there up to the reported time, and later writes can be sent again | held, 1,631 |
+| ST9 | No result counts rows that are missing | held, 18 |
+| ST10 | A repeated load and a followed folder lose and double no row | held, 6 |
+| ST11 | A fill and a promotion outlast their leader | held, 8 |
+| ST12 | A purge reaches the standby's files | held once, and [late](#late-runs). That run also had the only second fill under readers |
+| ST13 | S3, damaged archives, upgrades beside a standby, the switch back, `--without-archive`, and the lag at the peak | not checked |
+| UP1 | The real 0.8.0, with slices in use and its own settings, upgrades node by node under load, and the archive restores | held at a27c1511, 5,756 answers. Only times after the finish were restored |
+| OV1, OV2 | The changed admission and balancer keep the goodput | not checked. Answers were exact while leaders moved |
+
+Records were doctored in over 50 ways, of which 16 are new. In every run, each kind of lie that could be told was caught.
+
+### Late runs
+
+At a load of 150, one purge took 77 s on the primary and just over the limit of 120 s on its standby. In two other runs, a client had not ended 75 s after the faults; the logs show backups and purges that waited for checkpoints.
+Those two passed with other seeds at half the load, which proves nothing about the first outcome. Starved background threads are the likely cause, and it is not proved. Beside an archive, most purges outlasted their run.
+
+### Changes of the checker
+
+| It expected | Now, by the manual |
+|---|---|
+| Slices, their files and their limits | Sums and theirs |
+| Rotated logs and `--if-changed=edited` | Dated names and `--replace` |
+| That `Tallyhost-As-Of` covers revocations. Once, just after a restart, a standby took a token that was revoked before its answer's time | `token_lease`, as the standby's author confirmed. That is weaker |
+| No `500` for a query beside a drop; a token's first answer after a promotion; no `504` for a keyed call to a standby | Each of these refusals is accepted in just that case |
+| An upgrade that finishes with a service of 0.8.0 | The service is built again first, as the changelog says |
