@@ -14,3 +14,6 @@
 | An [early copy](bugs/copy-of-a-log-undoes-its-last-rows.md) of a log with keys | It is refused by its text, whatever its time | To refuse each file with another's first row, as without keys, stops daily lists. A stop at the truncation comes after the copy. Birth times are missing on file servers |
 
 **What is lost.** A log without keys that is rotated under one name stops the follower at its first rotation. A log in another folder that a link named only while the follower was down is never seen.
+
+**Tried by a second reader,** a model, with a few rows each. With a key, `copytruncate` left the right rows under a running and a stopped follower, in CSV and NDJSON, and with the copy packed afterwards. Without a key it stopped, and doubled no row.
+A copy that came after the log's next rows stopped it, and so did a late file that shared a key, until `touch`. After `--end`, a new start doubled no row. A late file does replace the rows of a newer one that has left the folder.

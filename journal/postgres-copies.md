@@ -54,7 +54,25 @@ The count only refuses. It costs a second reading of the backlog, and a stop com
 |---|---|
 | By their age, as 8646e1e2 does | One that was updated, deleted or rewritten before the copy hid the loss of another, row for row |
 | By their age, and every later update and delete | Safe, but an attached partition beside `VACUUM FULL` would stop any busy table |
-| The rows of the new partitions, less the log's inserts and deletes within their bounds | Chosen, and exact. The server judges the keys by the partitions' own constraints, 200 at a time, and only if a partition was attached and another rewritten |
+| The rows of the new partitions, less the log's inserts and deletes within their bounds | Chosen, and exact but for [the cases below](#tried-by-a-second-reader). The server judges the keys by the partitions' own constraints, 200 at a time, and only if a partition was attached and another rewritten |
+
+### Tried by a second reader
+
+A model that had written none of this ran each backlog below on PostgreSQL 15 while no follower ran, before a2125964. It ran each twice: with `TRUNCATE` of a partition that had one row, which must stop the copy, and with `VACUUM FULL`, which must not.
+In most, a new partition brought 500 rows, which were then updated, deleted, moved in both directions and rewritten.
+
+| Backlog | With a loss | Without |
+|---|---|---|
+| List, range and hash; an old or a new default partition; a new leaf or subtree; columns in another order. Keys of `int`, `varchar`, `char`, an enum, `timestamptz`, and text with quotes, also in LATIN1. One move out of the default partition, as by pg_partman. Sixteen in all | Stops, with the right count | Goes on |
+| Hash by a column of a domain | Stops | **Stops.** `UNION` gives the keys the base type, which `satisfies_hash_partition` refuses |
+| Two moves out of the default partition, with a write to the first new one between | Stops | **Stops.** The second move's deletes count as the new partitions' |
+| A partition is attached, its rows are moved to an old one, and it is dropped | **Erased the row.** a2125964 stops | Went on. Since a2125964 it stops, as at any drop |
+| The row is moved to a new partition, and that is truncated | **Erased the row.** a2125964 counts then too | Goes on |
+| The same, but the partition was attached, and one of its own rows deleted | **Erases the row** | Goes on |
+| A known partition is detached, gets rows, and is attached again | **Erases the row** | Goes on |
+
+The last two are a limit of counting, and a known issue. The reader only read a2125964, which has its own tests.
+`TRUNCATE` of a whole table, plain or partitioned, gave equal tables, both under a running follower and twice in a backlog. `--end` ended a running follower, kept the rows, opened the table, and left no slot or publication.
 
 ## Wrong guesses
 

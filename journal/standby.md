@@ -18,8 +18,14 @@ A lost site needed a restore of everything into a new cluster, which could not c
 | After a purge | Always fill again; go on if the logs are unbroken | Go on, and purge the own files. A fill closes the standby, and at full size takes hours |
 | The promoted cluster's archive | The same place; a new one | A new one. Its logs have other indexes, so it needs a new base either way |
 
+## Tried by a second reader
+
+A model followed the manual with clusters of one node: a planned promotion, a standby of the new archive, and its promotion after a `kill -9`. Throughout, a PostgreSQL table and a log without keys were written and followed.
+It ran that twice, once with the old followers left running. After each promotion both followers went on without a copy, and both tables equalled their sources. `psql` read the standby, and `follow` and `--end` were refused there.
+
 ## What is left
 
+- `handed_over` is retryable, so a session of PostgreSQL's protocol repeats its query at the old primary until the deadline, and only then tells its client.
 - One node carries a fill, with six groups at a time.
 - The standby is closed while it is filled again. Filling a second generation beside the first would take twice the disk.
 - The menu of filters is in no log, as its values may be personal. So a standby has sums only for what it is asked.

@@ -60,6 +60,28 @@ back found two bugs: [a lone call beside a silent zone](bugs/lone-call-waits-for
 | `test_a_topic_whose_record_a_rescue_has_lost_is_not_taken_for_new` | **Restored.** The stop was checked only while no message waited. It is now checked both ways, and must store nothing |
 | `test_an_unread_repeat_of_the_stored_version_revives_no_row` | **Restored.** With the new helper, a follower that stopped passed for the expected failure. Only the revived row does now |
 
+## Tests since 8646e1e2
+
+A model that wrote none of the changes read them up to 0e9b2d41. It changed no test, so the weaker ones are still so.
+
+| Test or check | Verdict |
+|---|---|
+| `Slices.StayWithinTheirBudget`, `NoneAreHeldWhenIdleOrTurnedOff`, `SliceStore`, and the bound in `OrderRunner.GivesWhatAScanGivesWhileRowsChange` | **Weaker.** `partial_cache_bytes` still bounds `timeline::Cache`, but no test asserts its bound, its fairness or that it empties. By hand, 200 filters filled 2,085,526 of 2,097,152 bytes, with right answers |
+| `Slices.GiveWhatAScanGivesForTiesAndExtremes` | **Weaker.** `TopSum` and `Adder` have large values, but no test takes ties and amounts of 2^38 to 2^63 through a top's files or the copy of recent rows. By hand, 12,951 such summaries and tops in SQL were right, on one and three nodes and under corrections |
+| The repeated top of `test_call_faults.py`; the local top of `test_shortcuts_never_refuse.py`; `ACallThatAScanKeepsWithinItsCapOnKeysSucceeds` | **Weaker.** The first two no longer assert reuse, so scans alone pass them, and the third is gone. They are about caps under reuse |
+| `Families.WithLongListsAreForgottenBeforeTheyFillTheMemory` | **Weaker.** No test has an item over the menu's 16 KiB |
+| Two seeded tests of `OrderRunner` | **Weaker** in number: 40 seeds for 120, and 30 for 80. They ask for about as many hits a seed, and their helper now allows no retry |
+| `test_a_call_can_be_explained` | **Slightly weaker.** Any cause of no reuse passes. The counts are still checked |
+| A watched key's sums from rows, compared with its cells | Gone with its mechanism, as extracts lack those keys. It saw only opened buckets, and the seeded comparisons with scans remain. No test reaches what is left of it, a key in two partitions |
+| `test_slices.py`, the swap's and the purge's slices, `ErasureOfRecipes` | As strict, in `test_stored_sums.py` and `StoredSums`: failover, new disk, restart, new node, drain, deploy, swap and a slow purge. They run with small blocks only |
+| The other tests of `shard/tree`, `Keeping`, three of `SlowOrders`, two of `OrderRunner`; rehearsals; few moves of successors; the scheduler's upkeep; reuse under a receipt | Gone with their mechanisms. `SumRunner`, `Changes`, `Demanding` and `MenuPlanning` pin exactness, damage, fairness and slow functions. `UnderWritesThePlannedSuccessorTakesOver` keeps its deadline |
+| `StoredSumsBeforeTheirLevel` | It allows files now, which `upgrades.md` tells a user to delete before going back. That nothing new is sent is still checked |
+| The slowest partition of a receipt | As strict for its fault: times divided by size would never pass. It now waits for one right call |
+| `Room`; the row cache's share | The numbers follow the new bounds |
+| `Placement.LeavesAPartitionThatWouldMakeAnyHostHeavy` | Its bound of four replicas is new since 8646e1e2. A first form had three, and failed; four is the even share |
+| Refusals of SQL | Those that went are answered now, and `sql_extras.py` and `statements/` check such statements |
+| Admission, overload, `test_many_values.py`, the differential test and the fault run | Stricter. The old test of retries stays as `RepeatsThatAreNotKnownTakeLittleOfTheHostsTime`, and the last two use stored sums for all orders |
+
 ## Contradictions
 
 | Id | The one thing that the pages say |
