@@ -53,12 +53,16 @@ The aims were DuckDB's time when cold, and a tenth of it when moved. Both are mi
 ## Checks
 
 Thirty more questions of a risk team all give DuckDB's answers. They were written after most of this was built, so they say less about what is missing than a stranger's would.
-The random comparison with DuckDB ran for about 12 minutes on new seeds, with some 21,000 statements of the older kinds and 7,000 of the new. It was not clean. Two statements failed, and both are [known issues](../docs/known-issues.md):
+The random comparison with DuckDB ran for about 12 minutes on new seeds, with some 21,000 statements of the older kinds and 7,000 of the new. It was not clean. Two statements failed. The first is mended, and the second is a [known issue](../docs/known-issues.md):
 
 | `TALLYHOST_QUERY_SEEDS` | Test | Cause |
 |---|---|---|
-| `111-111` | `test_random_functions_and_statistics` | A wrong answer. Under a `LEFT JOIN`, `amount / -ratio` with a ratio of zero gave the other infinity, probably since the divisor travels as a key, which is never `-0.0` |
+| `111-111` | `test_random_functions_and_statistics` | A wrong answer. Under a `LEFT JOIN`, `amount / -ratio` with a ratio of zero gave the other infinity, since the divisor travelled as a key, which is never `-0.0` |
 | `105-105` | `test_random_outer_joins_sets_dependent_subqueries_and_lists` | A refusal. `a JOIN (b RIGHT JOIN c …)`, with a condition on `a` and `b` alone, pairs all groups of `a` and `c` first |
+
+Inner joins had the first fault too. Now, in a grouped join, a float key whose sign may show (in a divisor, or through a function) travels with a further key, `x = 0 AND 1 / x < 0`, and the coordinator restores the sign from it. Groups and joins still compare the key with one zero. The cases are in `tests/query/statements/zeros.test`.
+Sending the column in place of the computed float was tried first. It mended a computed `-0.0`, but not a stored one.
+A listed row, a column of a subquery and a row that hosts join still have only one zero.
 
 DuckDB gives false for `x = ANY(NULL)`, where PostgreSQL and the store give null, so the comparison does not draw that.
 

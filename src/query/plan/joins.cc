@@ -36,6 +36,48 @@ Turn turn_of(const Side& side) {
 
 bool is_within(Owners some, Owners all) { return (some & ~all).none(); }
 
+// The floats whose zero may show its sign before the block's rows are grouped: in a divisor, or through a function.
+std::set<TermId> signed_floats(const Context& context, const Block& block) {
+  std::vector<TermId> roots = block.keys;
+  std::ranges::copy(block.where, std::back_inserter(roots));
+  for (const Block::Aggregated& each : block.aggregates) roots.push_back(each.aggregate.term);
+  for (const Source& source : block.sources) {
+    std::ranges::copy(source.on, std::back_inserter(roots));
+    std::ranges::copy(source.outer_terms(), std::back_inserter(roots));
+  }
+  std::vector<TermId> operands;
+  context.walk(roots, [&](TermId id) {
+    const Term& term = context.terms[id];
+    if (term.op == Op::divide) operands.push_back(term.args[1]);
+    if (term.op == Op::call && term.type.is_float()) std::ranges::copy(term.args, std::back_inserter(operands));
+    return true;
+  });
+  std::set<TermId> floats;
+  context.walk(operands, [&](TermId id) {
+    if (!context.terms.type(id).is_float() || context.terms.facts(id).is_never_zero) return false;
+    floats.insert(id);
+    return true;
+  });
+  return floats;
+}
+
+// A key has only one zero. So where the sign may show, a further key says whether the float is -0.0, and as_inputs()
+// puts the two together again.
+Result<> add_signs_of_zeros(Context& context, const Block& block, std::span<Side> sides) {
+  Terms& terms = context.terms;
+  const std::set<TermId> floats = signed_floats(context, block);
+  for (Side& side : sides) {
+    for (const TermId key : std::vector(side.scan.keys)) {
+      if (terms.type(key).kind != Kind::real || !floats.contains(key)) continue;
+      const TermId is_zero = TH_TRY(terms.within(key, 0, 0));
+      const TermId inverse = TH_TRY(terms.arithmetic('/', TH_TRY(terms.integer(1)), key));
+      const TermId sign = TH_TRY(terms.join(Op::all, is_zero, TH_TRY(terms.within(inverse, -kUnbounded, -1))));
+      if (!contains(side.scan.keys, sign)) side.scan.keys.push_back(sign);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<Joins> Joins::make(Context& context, Block& block) {
@@ -241,6 +283,7 @@ Result<Flow> Joins::join_side(Flow flow, Side& side) {
 }
 
 Result<Flow> Joins::join_all() {
+  if (block_.is_grouped) TH_TRY(add_signs_of_zeros(context_, block_, sides_));
   Side* const top = find_top();
   const auto scan_others = [&]() -> Result<> {
     while (Side* const side = next_to_scan(top)) {
