@@ -12,6 +12,7 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
+import psycopg
 import pytest
 from archives import PLAIN, WIDER
 from conftest import StartCluster
@@ -169,6 +170,11 @@ def test_a_planned_switch_there_and_back_loses_nothing(start_cluster, tmp_path):
         assert "nothing is lost" in sites.standby.cli("promote").stdout
     assert sites.primary.request("POST", "/v1/query", TOTALS).json()["reason"] == "handed_over"
     assert sites.primary.request("GET", "/readyz").status == 503
+    with (
+        psycopg.connect(sites.primary.pg_url(), user="admin", password=sites.primary.token) as session,
+        pytest.raises(psycopg.Error, match=r"^this cluster's standby has been promoted"),
+    ):
+        session.execute(TOTALS["sql"])
     writer.check(sites.standby, datetime.now(UTC))
 
     sites.standby.insert("notes", [note(500)])
