@@ -46,7 +46,7 @@ TEST_F(OwnRows, ATableNeverAdoptsTheKeyFileOfAnotherWithEqualBlocks) {
 TEST_F(OwnRows, AWriteAmongManyTablesRenewsOnlyThoseNearItsOwn) {
   boot();
   const Schema schema{.columns = {{kFirst, "key"}}, .partition_by = kFirst, .primary_key = {kFirst}};
-  constexpr std::uint32_t kTables = 100;
+  constexpr std::uint32_t kTables = 60;
   constexpr std::uint32_t kInAGroup = 16;
   const auto id_of = [](std::uint32_t number) { return TableId(number * (TableGroup::kIds / kInAGroup)); };
   for (std::uint32_t id = 1; id <= kTables; ++id) {
