@@ -28,6 +28,10 @@ struct StandbyTime {
   std::int64_t time_us = 0;
 };
 
+auto& lag_gauge(Env& env) {
+  return env.metrics.gauge("standby_lag_seconds", "How far a standby is behind its primary.");
+}
+
 Result<BeginStandby> inspect(ObjectStore& store, const std::string& place, const Catalog& own) {
   const Label label = TH_TRY(read_label(store));
   if (label.cluster == own.cluster) return fail(Code::conflict, "own_archive", "it is this cluster's own archive");
@@ -68,6 +72,7 @@ StandbyKeeper::StandbyKeeper(Context context, Deployer& deployer, Opener open, F
     if (context_.cluster.catalog()->is_standby() && !timer_.pending()) timer_.start(0us, [this] { tick(); });
   };
   context.cluster.on_catalog(wake);
+  lag_gauge(context.env).Set(0);
   wake();
 }
 
@@ -131,8 +136,7 @@ void StandbyKeeper::tick() {
   const bool is_filling = catalog->is_standby() && catalog->restoring;
   const std::int64_t lag_us =
       catalog->is_standby() ? context_.env.loop.wall_us() - context_.cluster.standby_time_us() : 0;
-  context_.env.metrics.gauge("standby_lag_seconds", "How far a standby is behind its primary.")
-      .Set(is_filling ? std::numeric_limits<double>::infinity() : static_cast<double>(lag_us) / 1e6);
+  lag_gauge(context_.env).Set(is_filling ? std::numeric_limits<double>::infinity() : static_cast<double>(lag_us) / 1e6);
   if (catalog->is_standby()) timer_.start(kTickInterval, [this] { tick(); });
 }
 
