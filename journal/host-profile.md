@@ -35,7 +35,7 @@ Each change was switched on and off in one program, unless a row says otherwise.
 | A lone core keeps its scans on one thread, until that stalls for 8 ms or waits for the disk | 1,600 switches of scan threads a second | A tenth fewer switches, and the loop takes 8.5% of the core in place of 9.2%. **We had expected half.** Most of those switches came of rehearsals, which went with the slices |
 | Open files are closed only once they are removed. All were closed every 10 s | `openat` took 0.2 to 0.5 points | Not timed |
 | Key files are made by one scatter of each column, with prefetching. Each block's rows were sorted by key first | By calculation they are 22 s of a new host's core | 40 and 45 ns a row against 49 in `long_list_bench`, in fewer lines |
-| A write makes again only the versions of the tables in its group, and looks at no other | Each entry walked all tables four times and copied their versions | 6,000 rows for the 149th and 150th table of 1,200 partitions took 69 and 54 ms against 135 and 117, and 35 against 46 for the second and third. Those were two builds, with files in memory and no checkpoints. That was with groups of 16 ids. Ids are random, so each table had its own, and 60 idle tables in 600 partitions took 27 MiB in place of 12. There are now two groups, and that was not timed |
+| A write makes again only the versions of the tables in its group, and looks at no other | Each entry walked all tables four times and copied their versions | 6,000 rows for the 149th and 150th table of 1,200 partitions took 69 and 54 ms against 135 and 117, and 35 against 46 for the second and third. Those were two builds, with files in memory and no checkpoints. That was with groups of 16 ids. Ids are random, so each table had its own, and 60 idle tables in 600 partitions took 27 MiB in place of 12. There are now two groups, and that was not timed. The rest of the gap went with 64 bytes of each idle table |
 
 ### What did not help, or was not built
 

@@ -39,8 +39,8 @@ struct Contents {
     std::unique_ptr<SourceTable> sources;
     // Since a follower last emptied it, a write that no source's record tells of has added a row.
     Since<2, bool> has_plain_rows;
-    Since<2, Emptied> emptied;
     Since<3, TableId> first_generation;  // None unless a swap has given it its name. See DropTable.
+    Since<2, Emptied> emptied;
 
     template <class Command>
     DeletedVersions::Scope scope_of(const Command& command) const {

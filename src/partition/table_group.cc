@@ -21,8 +21,6 @@ TableGroup::TableGroup(const Contents& contents, std::uint32_t number) {
       used.emplace_back(id, table.rows.version());
     }
   }
-  unused.shrink_to_fit();
-  schema_versions.shrink_to_fit();
 }
 
 const rows::TableVersion* TableGroup::find(TableId table) const {

@@ -12,8 +12,7 @@ struct Contents;
 // Those of a partition's tables that have neighbouring ids, at one moment. A write makes its own group again, and the
 // partition's versions share the others. Immutable, and all lists ascend by id.
 struct TableGroup {
-  // Ids are random, so this makes two groups of tables, and two of those that have been replaced. Each further group
-  // costs every partition about 700 bytes.
+  // Ids are random, so this makes two groups of tables, and two of those that have been replaced.
   static constexpr std::uint32_t kIds = 1U << 30U;
   static std::uint32_t number_of(TableId table) { return table.value / kIds; }
 

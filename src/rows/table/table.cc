@@ -155,16 +155,16 @@ Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenC
 
 void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t rows_to_come) {
   const std::uint32_t most_rows = std::clamp(home_->env.limits.memory_table_rows, 1U, kMaxBlockRows);
-  while (!memory_ || !memory_->append(row, hash)) {
+  while (!state_->memory || !state_->memory->append(row, hash)) {
     const std::uint32_t needed = state_->version.memory_rows + rows_to_come;
     const std::uint32_t capacity = std::min(
         {most_rows, 2 * std::max({kLeastMemoryRows, sealed_rows_, needed}), std::max(needed, resting_rows(shape()))});
-    memory_ = memory_ ? memory_->grown(row, capacity)
-                      : std::make_shared<MemoryTable>(state_->version.layout->shape, capacity);
-    state_->version.memory = memory_;
-    allocated_bytes_ += memory_->size_bytes();
+    state_->memory = state_->memory ? state_->memory->grown(row, capacity)
+                                    : std::make_shared<MemoryTable>(state_->version.layout->shape, capacity);
+    state_->version.memory = state_->memory;
+    state_->allocated_bytes += state_->memory->size_bytes();
   }
-  state_->version.memory_rows = memory_->rows();
+  state_->version.memory_rows = state_->memory->rows();
   if (const auto order = shape().order) {
     const std::int64_t value = std::get<std::int64_t>(row[*order]);
     state_->version.memory_order.include(value);
@@ -175,8 +175,9 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
     state_->version.position =
         state_->version.journal->add_row(state_->version.memory, state_->version.memory_rows - 1, Range::all());
   }
-  const bool too_large_to_rest = rows_to_come == 1 && memory_->capacity_rows() > resting_rows(shape());
-  if (memory_->rows() >= most_rows || memory_->text_bytes() >= kMemoryTextBytes || too_large_to_rest) seal();
+  const bool too_large_to_rest = rows_to_come == 1 && state_->memory->capacity_rows() > resting_rows(shape());
+  if (state_->memory->rows() >= most_rows || state_->memory->text_bytes() >= kMemoryTextBytes || too_large_to_rest)
+    seal();
 }
 
 Result<std::vector<Place>> Table::find_keys(const abi::Values& partition_keys) const {
@@ -290,14 +291,14 @@ void Table::add_block(BlockImage image, DeadRows dead) {
 }
 
 void Table::seal() {
-  if (!memory_) return;
+  if (unused_ || !state_->memory) return;
   if (auto block = seal_memory(state_->version, home_)) {
     std::vector<Segment> segments = state_->version.layout->segments;
     segments.push_back({.block = std::move(block)});
     set_segments(std::move(segments));
   }
   sealed_rows_ = state_->version.memory_rows;
-  memory_ = nullptr;
+  state_->memory = nullptr;
   state_->version = {.layout = std::move(state_->version.layout),
                      .journal = std::move(state_->version.journal),
                      .position = state_->version.position,
@@ -340,7 +341,7 @@ void Table::retire() {
 }
 
 std::uint64_t Table::unsaved_bytes() const {
-  std::uint64_t total = memory_ ? memory_->size_bytes() : 0;
+  std::uint64_t total = state_ && state_->memory ? state_->memory->size_bytes() : 0;
   for (const Segment& segment : version().layout->segments) {
     if (segment.block->image()) total += segment.block->summary().size_bytes;
   }

@@ -65,8 +65,8 @@ class Table {
   // The size of the whole rows that updates have stored since the last call.
   std::uint64_t take_updated_bytes() { return std::exchange(updated_bytes_, 0); }
   // The memory tables that it has allocated since the last call.
-  std::uint64_t take_allocated_bytes() { return std::exchange(allocated_bytes_, 0); }
-  std::size_t memory_text_bytes() const { return memory_ ? memory_->text_bytes() : 0; }
+  std::uint64_t take_allocated_bytes() { return state_ ? std::exchange(state_->allocated_bytes, 0) : 0; }
+  std::size_t memory_text_bytes() const { return state_ && state_->memory ? state_->memory->text_bytes() : 0; }
   // The memory that a checkpoint would free.
   std::uint64_t unsaved_bytes() const;
 
@@ -74,6 +74,8 @@ class Table {
   struct State {
     TableVersion version;
     Locators locators;
+    std::shared_ptr<MemoryTable> memory;
+    std::uint64_t allocated_bytes = 0;
   };
 
   void start_using(std::shared_ptr<const Layout> layout);
@@ -86,12 +88,10 @@ class Table {
   std::shared_ptr<const BlockHome> home_;
   std::shared_ptr<const TableVersion> unused_;
   std::unique_ptr<State> state_;  // Exactly one of these two is set.
-  std::shared_ptr<MemoryTable> memory_;
+  std::uint64_t updated_bytes_ = 0;
+  std::uint32_t sealed_rows_ = 0;  // Of the last memory table: a guess at the size of the next.
   bool changed_ = false;
   bool shed_ = false;
-  std::uint64_t updated_bytes_ = 0;
-  std::uint64_t allocated_bytes_ = 0;
-  std::uint32_t sealed_rows_ = 0;  // Of the last memory table: a guess at the size of the next.
 };
 
 }  // namespace th::rows
