@@ -66,7 +66,7 @@ class Repartition::Run {
     for (const PartitionId donor : donors_) {
       for (const auto& [id, table] : old_[donor].tables.all()) {
         // Every member is named, so that a new one does not compile until it has been thought of here.
-        const auto& [version, rows, floor, old_claims, sources, has_plain_rows, last_emptied, first] = table;
+        const auto& [version, rows, floor, old_claims, sources, has_plain_rows, first, last_emptied] = table;
         if (*has_plain_rows && rows.version().live_rows() > 0) with_plain_rows.insert(id);
         if (!last_emptied.is_left_out()) emptied[id] = std::max(emptied[id], *last_emptied);
       }
