@@ -40,7 +40,8 @@ cluster::HostSample LoadMeter::take() {
     const PartitionId id = partition_of(group);
     cluster::PartitionSample& led = sample.led[id];
     if (id.value < partitions_.size()) led = partitions_[id.value];
-    sample.scan_us += static_cast<std::int64_t>(led.run_us);
+    // A run that is shorter than the clock can tell still counts.
+    sample.scan_us += static_cast<std::int64_t>(std::max<std::uint64_t>(led.run_us, led.runs));
     if (const auto partition = std::dynamic_pointer_cast<Partition>(replicas_.machine(group))) {
       const auto version = partition->version();
       led.stored_rows = version->stored_rows();
