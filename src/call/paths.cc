@@ -127,11 +127,6 @@ std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t
   return stops;
 }
 
-std::vector<NodeId> Paths::round_trip(std::int64_t reached) const {
-  static const bool kPolls = std::getenv("TALLYHOST_POLL") != nullptr;
-  return kPolls && 3 * reached >= 2 * present_ ? members_ : std::vector<NodeId>();
-}
-
 Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted, Prefer prefer, Instant now) {
   split_at_ = now;
   // A counting sort by rank, which brings each host's partitions together, and each cell's hosts.

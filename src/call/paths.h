@@ -51,9 +51,6 @@ class Paths {
   // If a wave that reaches this many hosts may as well visit all: each cell's relay, and its members.
   std::vector<std::pair<NodeId, std::span<const NodeId>>> tour(std::int64_t reached, Instant now);
 
-  // The same for a wave without relays: all hosts.
-  std::vector<NodeId> round_trip(std::int64_t reached) const;
-
   // Turns end only here, so that a wave has one relay in each cell.
   void on_wave_sent() { ++turn_; }
   // The node was silent, or its connection broke.

@@ -171,21 +171,6 @@ void Waves::add_poll(std::int64_t reached) {
   }
 }
 
-void Waves::add_direct_poll(std::int64_t reached) {
-  const std::vector<NodeId> hosts = paths_.round_trip(reached);
-  if (hosts.empty()) return;
-  const Witnesses::Opened opened = witnesses_.open_poll();
-  for (const NodeId node : outgoing_) {
-    for (Order& order : hosts_[node].outbox.orders) {
-      const auto ask = asks_.find(order.id);
-      if (ask == asks_.end() || !ask->second.asker->takes_witnesses()) continue;
-      order.witnessed = true;
-      ask->second.poll = opened;
-    }
-  }
-  for (const NodeId host : hosts) poll(host, {env_.self, opened.id});
-}
-
 void Waves::send_wave() {
   std::int64_t reached = 0;
   std::int64_t relayed = 0;
@@ -193,7 +178,7 @@ void Waves::send_wave() {
     reached += std::max<std::int64_t>(hosts_[node].legs, 1);
     relayed += hosts_[node].legs;
   }
-  relayed > 0 ? add_poll(relayed) : add_direct_poll(reached);
+  if (relayed > 0) add_poll(relayed);
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
   for (const auto& departure : departures_) {

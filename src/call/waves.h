@@ -37,8 +37,6 @@ class Waves {
     virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
     // Whether a partition of an ask to or by a relay has a new leader. A silent node is then given up sooner.
     virtual bool has_moved(std::uint32_t /*tag*/) const { return false; }
-    // Whether its direct orders may do without a round, if their wave gets a poll.
-    virtual bool takes_witnesses() const { return false; }
     // At each look, while the node of such an ask is silent.
     virtual void on_silence(std::uint32_t /*tag*/) {}
     // No reply will be passed on.
@@ -116,7 +114,6 @@ class Waves {
   void schedule_wave();
   void note_closed(AskId id, Host& host);
   void add_poll(std::int64_t reached);
-  void add_direct_poll(std::int64_t reached);
   void send_wave();
   void send_old_releases();
   void on_report(NodeId from, Report report);
