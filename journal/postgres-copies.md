@@ -74,6 +74,9 @@ In most, a new partition brought 500 rows, which were then updated, deleted, mov
 The last two are a limit of counting, and a known issue. The reader only read a2125964, which has its own tests.
 `TRUNCATE` of a whole table, plain or partitioned, gave equal tables, both under a running follower and twice in a backlog. `--end` ended a running follower, kept the rows, opened the table, and left no slot or publication.
 
+A tester then found three more ways to hide a loss from the count. A new partition with a later file now asks for the count too, and a partition that came and went stops the copy.
+The third stays: rows that reach a known partition while it is detached are in no log, and offset as many that have gone. Stopping at every such partition beside a rewrite would stop ordinary upkeep.
+
 ## Wrong guesses
 
 - *A look that sees a transaction sees all DDL before it.* Only DDL that locks the table. The renaming of a label or a change of the publication can wait for a

@@ -16,3 +16,8 @@ make it flap. A minority that holds most of the catalog's replicas, or a host in
 **The fault check found 2.1 s.** Three of 21 cuts of real hosts took over the promised two seconds. A host that looked at its partitions just after
 the cut still knew their leaders, and took that as good for a whole sweep. The test had cut at one moment only. It now cuts at 50, of which six failed, and
 known leaders vouch for 300 ms.
+
+## Warming had no single bound
+
+The short fault run failed on a busy machine, in 2 of 16 tries: a restarted node had caught up and led partitions, but stayed unready for over 120 s. The manual promised 45 s at most.
+By reading, the waits for caches and for coming partitions each had that patience, one after the other, and the reading of hot rows had none. Calls starve all three. They now share one patience, from the moment that the node has all else.

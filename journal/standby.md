@@ -23,8 +23,13 @@ A lost site needed a restore of everything into a new cluster, which could not c
 A model followed the manual with clusters of one node: a planned promotion, a standby of the new archive, and its promotion after a `kill -9`. Throughout, a PostgreSQL table and a log without keys were written and followed.
 It ran that twice, once with the old followers left running. After each promotion both followers went on without a copy, and both tables equalled their sources. `psql` read the standby, and `follow` and `--end` were refused there.
 
+## Wrong guesses
+
+- *The keeper can promote once its follower is at rest.* With the archive gone, each new follower failed between two of the keeper's looks, so none was ever at rest. Asking the groups for their counts no longer counts as a change.
+
 ## What is left
 
+- Neither the lag nor the promotion was timed at the peak, or between two sites.
 - `handed_over` is retryable, so a session of PostgreSQL's protocol repeats its query at the old primary until the deadline, and only then tells its client.
 - One node carries a fill, with six groups at a time.
 - The standby is closed while it is filled again. Filling a second generation beside the first would take twice the disk.
