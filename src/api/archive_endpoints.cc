@@ -34,7 +34,7 @@ void await_archive(ApiParts& parts, Instant began, Done<> done) {
 
 Result<std::string> place_in(const Exchange& exchange, const char* field) {
   constexpr std::size_t kLongestPlace = 1024;  // It is kept in the catalog.
-  const std::string place = TH_TRY(text_field(TH_TRY(parse_object(exchange.request.body, {field})), field));
+  std::string place = TH_TRY(text_field(TH_TRY(parse_object(exchange.request.body, {field})), field));
   if (place.size() <= kLongestPlace) return place;
   return fail(Code::bad_request, fmt::format("bad_{}", field), "the {} may have {} bytes", field, kLongestPlace);
 }

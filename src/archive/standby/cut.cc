@@ -134,7 +134,7 @@ Result<> check_level_of(const Catalog& primary, Level level) {
 }
 
 Result<Head> read_followed_head(ObjectStore& store, std::uint64_t label) {
-  const Head head = TH_TRY(read_head(store));
+  Head head = TH_TRY(read_head(store));
   if (TH_TRY(read_label(store)).id == label) return head;
   return fail(Code::conflict, "replaced", "it was emptied and started anew; run `tallyhost restore --follow` again");
 }
