@@ -108,3 +108,49 @@ The second and third commands of stored sums took 55 s longer than the first. We
 | Stored sums | 93.655, 95.777, 98.164 | 711, 739, 562 | 77-79 | 1,860-2,240 | 1.4-1.7 |
 
 Since then stored sums have stopped missing calls. Slices took 60-65% of the core once warm, and 78-79% in all three later runs, with half the reads. The two commits did not run side by side, and we did not establish the cause.
+
+## Stored sums alone on a true host
+
+8646e1e2 with its default, slices, and 0e9b2d41 with stored sums ran in turn, three times each, on an otherwise idle machine of the same kind. The scripts and the driver were those of 0e9b2d41.
+
+```sh
+bench/true-host --dir D --build BUILD --only cold peak --cold-seconds 130 --seconds 45 --menu-seed SEED
+```
+
+All used one folder, which 8646e1e2 had loaded, and the three pairs had the seeds 7, 8 and 9. Every run began without slices, sums or key files. Between its two parts, calls paused while answers were checked, and then ran untimed for 10 s.
+All caps held. Each part checked 3,666 to 4,310 answers exactly and about 3,000 to 9,200 by bounds, and none was wrong. A range is over the three hosts.
+
+| From nothing | Run | On time after, s | On time in each 30 s, % | Derived files after 130 s, MiB | Writes' p99, ms |
+|---|---|---|---|---|---|
+| Slices | 1 | 60 | 26, 65, 100, 100 | 2,206-2,413 | 17 |
+| | 2 | 70 | 48, 58, 93, 100 | 1,795-2,128 | 18 |
+| | 3 | 60 | 40, 62, 100, 100 | 1,823-2,121 | 23 |
+| Stored sums | 1 | 62 | 33, 70, 99, 100 | 3,239-3,721 | 19 |
+| | 2 | 76 | 35, 52, 88, 100 | 2,714-3,306 | 64 |
+| | 3 | 65 | 39, 64, 96, 100 | 2,968-3,628 | 45 |
+
+Those times count from the first call, which came 7 to 20 s after the hosts' start.
+
+| At 2,000 calls/s | Run | On time | p50, p99, p99.9, ms | Core, % | Reads/s | Process, MiB | Bytes a row |
+|---|---|---|---|---|---|---|---|
+| Slices | 1 | all 89,765 | 29, 80, 118 | 77-78 | 1,213-1,725 | 1,715-1,780 | 27.1 |
+| | 2 | all 90,168 | 38, 313, 445 | 78-79 | 959-1,667 | 1,828-1,860 | 26.5 |
+| | 3 | all 90,098 | 32, 130, 193 | 78 | 1,323-2,001 | 1,856-1,906 | 26.1 |
+| Stored sums | 1 | all 89,888 | 27, 121, 183 | 52-54 | 305-540 | 760-776 | 29.1 |
+| | 2 | all 90,180 | 27, 65, 93 | 52-64 | 471-901 | 735-757 | 29.0 |
+| | 3 | all 89,942 | 30, 87, 124 | 56-67 | 448-705 | 760-784 | 28.7 |
+
+**Stored sums take less of the core, a third of the reads and two fifths of the memory. They still miss the target of 40% of the core.** They take about 2.5 bytes a row more, and writes were slower in two of their cold starts.
+The ranges of latency and of the cold start overlap, so neither shows a gain. Other changes lie between the two commits.
+
+The derived files of both were still growing after 130 s, so the shares of the core may include their making. Slices took all that a host can have, and [once warm](#an-earlier-run) an earlier build of them took 60-65%. So this does not compare steady states.
+
+The last run of stored sums went on at higher rates, for 20 s each after 3 s untimed. No checked answer was wrong.
+
+| Calls/s | On time | Late; refused | p50, p99, ms | Core, % | Reads/s |
+|---|---|---|---|---|---|
+| 3,000 | 99.80% of 59,968, with all misses in one second | 120; 0 | 51, 498 | 67-71 | 391-624 |
+| 4,000 | 79.6% of 79,960 | 7,184; 9,148 | 271, 1,226 | 72-78 | 290-565 |
+
+`kill_host` was to follow, but our time limit ended that run, so it has no result. The script marks a run that is ended so as void. The figures above are of its parts that had finished and been checked.
+**Not measured:** any fault, the goodput, slices above 2,000 calls/s, a host without calls, a restart with its sums, and any run longer than a few minutes.

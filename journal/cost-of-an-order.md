@@ -26,7 +26,7 @@ A run had 30 s at 2,000 calls/s, or 45 the first time, and then each row for 3 t
 | The process, MiB | 1,100-1,170 | 660-710 |
 
 An earlier run there, of fa1494ec, had 94, 180, 250 and 405 for the four classes, at rates of 5,000, 4,000, 3,000 and 2,000. So the changes after it show no gain on that machine, and F was dearer. Rates and the newest blocks differed, and we did not establish the cause. On the busy machine F took 78 µs at the end.
-`true-host` and `hot-share` were not timed after these changes.
+`hot-share` was not timed after these changes. [`true-host` was](cost-of-0.9.md#stored-sums-alone-on-a-true-host).
 
 ## Method
 
