@@ -291,3 +291,14 @@ Those two passed with other seeds at half the load, which proves nothing about t
 | That `Tallyhost-As-Of` covers revocations. Once, just after a restart, a standby took a token that was revoked before its answer's time | `token_lease`, as the standby's author confirmed. That is weaker |
 | No `500` for a query beside a drop; a token's first answer after a promotion; no `504` for a keyed call to a standby | Each of these refusals is accepted in just that case |
 | An upgrade that finishes with a service of 0.8.0 | The service is built again first, as the changelog says |
+
+### After the last fixes of nodes
+
+Both rounds ran on a02da845 beside the whole test suite, at a load of 150 to 200, with dozens of storage threads waiting for the disk. **Neither was clean.** No judged answer was wrong, and no write was lost.
+
+| Round | Judged answers | Outcome |
+|---|---|---|
+| Eleven runs at once, ended after 7 minutes | 14,838 in six runs | The run of 50 nodes and 1,200 partitions held, with two faults. Two runs recovered late, and five gave no verdict: copies of replicas and new bases had not ended after minutes |
+| Four of them again, with the same seeds | 32,241, and among them 8,348 of standbys | Two held. In both runs with a standby, a replica on an old or empty disk was still behind after 120 s. The disk is the likely cause, which is not proved |
+
+One of those also broke PW2 and PW3, 29 times: a primary that had handed over refused queries with `58000`, which clients do not retry. It now gives `57P03`. Only a test has checked that.

@@ -45,6 +45,7 @@ constexpr auto kStates = std::to_array<State>({
     {"cant_change_runtime_param", "55P02"},
     {"query_canceled", "57014"},
     {"cannot_connect_now", "57P03"},
+    {"handed_over", "57P03"},
     {"idle_session_timeout", "57P05"},
     // The reasons of calls
     {kChangedResultType, "0A000"},

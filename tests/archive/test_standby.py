@@ -172,7 +172,7 @@ def test_a_planned_switch_there_and_back_loses_nothing(start_cluster, tmp_path):
     assert sites.primary.request("GET", "/readyz").status == 503
     with (
         psycopg.connect(sites.primary.pg_url(), user="admin", password=sites.primary.token) as session,
-        pytest.raises(psycopg.Error, match=r"^this cluster's standby has been promoted"),
+        pytest.raises(psycopg.errors.CannotConnectNow, match=r"^this cluster's standby has been promoted"),
     ):
         session.execute(TOTALS["sql"])
     writer.check(sites.standby, datetime.now(UTC))
