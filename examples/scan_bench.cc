@@ -153,10 +153,9 @@ class Bench {
     for (int edge = 0; edge < 2; ++edge) {
       const rows::Segment& segment = layout.segments[random_.below(layout.segments.size())];
       const rows::Range window{segment.order.min + below(segment.order.max - segment.order.min + 1), INT64_MAX};
-      if (const auto located = edges.locate(*segment.block, window).value()) {
-        const std::uint32_t step_end = std::min(segment.rows, (located->outer.begin / 1024 + 1) * 1024);
-        edges.add(partition, *segment.block, {located->outer.begin, step_end}, window);
-      }
+      const rows::Located located = edges.locate(*segment.block, window).value();
+      const std::uint32_t step_end = std::min(segment.rows, (located.outer.begin / 1024 + 1) * 1024);
+      edges.add(partition, *segment.block, {located.outer.begin, step_end}, window);
     }
   }
 

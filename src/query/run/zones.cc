@@ -21,7 +21,7 @@ constexpr std::int64_t kEndS = absl::CivilSecond(kEndYear) - kEpoch;
 constexpr std::int64_t kOffsets = 1 << 18;
 constexpr std::int64_t kBeforeAllS = INT64_MIN / kOffsets;
 
-std::int64_t item_of(std::int64_t time_s, int offset_s) { return time_s * kOffsets + offset_s + kOffsets / 2; }
+std::int64_t item_of(std::int64_t time_s, int offset_s) { return time_s * kOffsets + (offset_s + kOffsets / 2); }
 std::int64_t offset_s_of(std::int64_t item) { return (item & (kOffsets - 1)) - kOffsets / 2; }
 
 // The same day and time in a listed year with the same calendar.
