@@ -36,7 +36,8 @@ template <class Test>
 bool has_part(const Select& select, Test test) {
   const auto within = [&](const Syntax& part) { return has_part(part, test); };
   return std::ranges::any_of(select.items, within, &Select::Item::value) ||
-         std::ranges::any_of(select.sorts, within, &SortClause::value);
+         std::ranges::any_of(select.sorts, within, &SortClause::value) ||
+         std::ranges::any_of(select.distinct_on, within);
 }
 
 bool is_aggregate_call(const Syntax& value) {
