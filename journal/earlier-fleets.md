@@ -59,7 +59,7 @@ writes included, without the tunnel. A larger cluster pays more for a call becau
 
 **1,000 nodes** with 4,000 partitions, three or four on each of the 300 machines, answered **98.2% of 2,000 calls/s** on time for 60 s on `day` (p50
 62 ms, p99 687 ms), against a target of 99.9%. All but 15 of the misses fell in one spell of four seconds. On a quieter set, a few commits earlier and with six hours
-of ledger, 99.997% were on time for 40 s. A machine is 44% busy. A node's own overhead stays level: [simulated](../docs/simulation.md)
+of ledger, 99.997% were on time for 40 s. A machine is 44% busy. A node's own overhead stays level: [simulated](../docs/internals/simulation.md)
 and idle, it sends 84-94 messages a second over 6-7 connections at every size from 12 to 1,000 (0902f05). Under wide calls it also connects to the √n hosts of its cell.
 
 **Doubling a cluster and shrinking it back does not yet stay within its target of 0.1% in every run on one-core machines.** These are the three runs of `recent` at 18aa848, from 9 hosts

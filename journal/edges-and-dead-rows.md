@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Stored sums](../docs/formats/sums.md) cover whole steps of sealed blocks. A call must answer exactly its fenced version, so it also needs the rows at its window's ends, the rows that came since, and a way to take
+[Stored sums](../docs/internals/formats/sums.md) cover whole steps of sealed blocks. A call must answer exactly its fenced version, so it also needs the rows at its window's ends, the rows that came since, and a way to take
 out those that were replaced, deleted or expired. A partition of the benchmark gets 17 rows and 0.8 corrections a second, and holds up to 3,000 dead rows between two passes of the scrub. The busiest has eleven times that.
 
 Figures are CPU times from `scan_bench FOLDER 120 steps,changes`: four partitions of 10 M rows in the page cache, on a shared AMD EPYC virtual machine with AVX2 at a load of 35 to 60 on 32 cores.

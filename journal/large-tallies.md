@@ -1,6 +1,6 @@
 # Stored sums of large tallies
 
-[The format's page](../docs/formats/sums.md#large-series) says what was built. [The variants](variants-on-sums.md) has the method of the figures, which are single runs on a machine at a load of 60 to 140.
+[The format's page](../docs/internals/formats/sums.md#large-series) says what was built. [The variants](variants-on-sums.md) has the method of the figures, which are single runs on a machine at a load of 60 to 140.
 
 ## The problem
 

@@ -26,7 +26,7 @@ a removal, and that of the result of a call whose key is free. In profiles at 10
 ## Catching up
 
 Results lie in the order of calls and now hold their keys, so most of what a replica lacks is one range. Calls publish out of order, though, and erasures reach anywhere. A journal of every change would cost another insert for each call.
-So only *late* changes are noted, by a rule that depends on nothing but the newest call ([the format](../docs/formats/results.md#catching-up)).
+So only *late* changes are noted, by a rule that depends on nothing but the newest call ([the format](../docs/internals/formats/results.md#catching-up)).
 
 | What went wrong | Found by | Now |
 |---|---|---|

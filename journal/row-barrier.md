@@ -4,7 +4,7 @@
 
 A host reuses partials only if what a row adds depends on no other row. Until 0.6.0 the service promised that with a mark, and audits tried to catch a false promise.
 Tried from outside, a false mark gave 45 wrong answers of 300. No audit can decide the question, so the sandbox now makes it true: the runtime owns the loop, and
-every row or key, a *turn*, starts from the same machine state. [The guest ABI](../docs/guest-abi.md#rows-and-keys) has the rules.
+every row or key, a *turn*, starts from the same machine state. [The guest ABI](../docs/internals/guest-abi.md#rows-and-keys) has the rules.
 
 A prototype had shown that a write barrier can be quick, and that a static check of the call graph refuses 7 of 13 ordinary functions. It had one fixed layout of columns,
 no nulls, no caps and no `key`, and it compiled the whole module twice.

@@ -5,7 +5,7 @@ So `load` had to guess from what was left in the table whether it had seen a fil
 a key's rows were erased, one new line in the file stored them all again. Claims, holds, searches for forks and probes for old readings each closed some cases and refused some right files.
 The last commit that has them is the parent of f6cd625.
 
-Now each source has a record that outlives its rows, and where a file could be two things the user says which. [The format](../docs/formats/sources.md) has the steps.
+Now each source has a record that outlives its rows, and where a file could be two things the user says which. [The format](../docs/internals/formats/sources.md) has the steps.
 
 ## Choices
 

@@ -19,7 +19,7 @@ Matching the text of a client's statements breaks with its next release. So the 
 
 ## Distinct values
 
-They took [5 or 24 passes](sql-functions.md#distinct-values). Now hosts keep their pairs of a group and a value, and each slice of the [shuffle](../docs/formats/partials.md#shuffles) that rankings have sends on only its counts. That is one snapshot, so writes cannot disturb it.
+They took [5 or 24 passes](sql-functions.md#distinct-values). Now hosts keep their pairs of a group and a value, and each slice of the [shuffle](../docs/internals/formats/partials.md#shuffles) that rankings have sends on only its counts. That is one snapshot, so writes cannot disturb it.
 The last commit with passes is the parent of "Count distinct values in a shuffle".
 
 10 million payments on four nodes of one core, one run on a busy machine, in seconds:

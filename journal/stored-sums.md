@@ -4,7 +4,7 @@
 
 A call was cheap only if its host had seen its like. A window that it had not seen cost 0.7 to 2.1 ms, a restart or a new leader was cold for minutes, and the caches took 11,700 lines and 1.3 GB.
 A prototype with flat prefix records answered a fresh window in about 100 µs, but for three fixed functions, blocks that never overlap, and no sandbox. This entry is about making that serve any `row` function on real blocks.
-[The format's page](../docs/formats/sums.md) has the result.
+[The format's page](../docs/internals/formats/sums.md) has the result.
 
 **The aim of 100 µs is missed.** A fresh window costs 0.4 times what it did, and a repeated one 2.3 times. So `stored_sums_percent` is 0, and slices stay.
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The objects of an archive, and their names. docs/formats/archive.md describes them.
+// The objects of an archive, and their names. docs/internals/formats/archive.md describes them.
 
 #include <map>
 

@@ -2,7 +2,7 @@
 
 #include "catalog/changes.h"
 
-// The catalog's part in a standby, and in the primary that hands over to it. See docs/formats/standby.md.
+// The catalog's part in a standby, and in the primary that hands over to it. See docs/internals/formats/standby.md.
 namespace th {
 
 inline constexpr const char* kStandbyRefusal = "standby";

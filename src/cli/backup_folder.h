@@ -13,7 +13,7 @@ namespace th::archive {
 struct Image;
 }
 
-// What `backup` and `restore` share. docs/formats/backup.md describes the folder.
+// What `backup` and `restore` share. docs/internals/formats/backup.md describes the folder.
 namespace th::backup {
 
 inline constexpr Duration kRequestTimeout = 8s;

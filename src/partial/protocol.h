@@ -55,7 +55,7 @@ struct Withheld {
 inline constexpr Level kSketchLevel = 3;
 
 // Bounds the keys of a ranked tally that some hosts have from stored sums. They keep nothing, and answer no question.
-// Sketches of one edition add up place by place. See docs/formats/partials.md.
+// Sketches of one edition add up place by place. See docs/internals/formats/partials.md.
 struct TopSketch {
   std::uint32_t tally = 0;
   std::uint32_t hosts = 1;

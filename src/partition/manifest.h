@@ -1,6 +1,6 @@
 #pragma once
 
-// How a partition's contents become a checkpoint, and back (docs/formats/blocks.md).
+// How a partition's contents become a checkpoint, and back (docs/internals/formats/blocks.md).
 
 #include <absl/functional/function_ref.h>
 

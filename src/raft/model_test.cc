@@ -146,7 +146,7 @@ void Model::act_on_disk(const Step& step) {
     node.dead = true;
     node.core.reset();
   } else if (step.action == Action::move && node.disk.log.configuration().members.voters.size() != 1) {
-    // Generations need another voter to refuse the original: see docs/replication.md.
+    // Generations need another voter to refuse the original: see docs/internals/replication.md.
     node.original = node.disk;
     boot(step.node, true);
   } else if (step.action == Action::move_back && node.original && may_harm(step.node)) {

@@ -6,7 +6,7 @@
 #include "replica/generations.h"
 #include "replica/state_machine.h"
 
-// What Replicas keeps in the node's log. See docs/formats/replica-records.md.
+// What Replicas keeps in the node's log. See docs/internals/formats/replica-records.md.
 namespace th::replica {
 
 inline constexpr std::uint32_t kRecordFormat = 5;

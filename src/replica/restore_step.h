@@ -6,7 +6,7 @@
 
 namespace th {
 
-// A log entry that brings a part of a backup into a partition or a result group (docs/formats/backup.md).
+// A log entry that brings a part of a backup into a partition or a result group (docs/internals/formats/backup.md).
 //
 // Steps count from 0, and a group applies only the next one. So a repeat or a late copy changes nothing, and a restore
 // that was cut short goes on where it was.
@@ -25,7 +25,7 @@ struct RestoreStep {
   Since<3, Leap> leap;
 };
 
-// What the count of steps means in a standby (docs/formats/standby.md). It only grows.
+// What the count of steps means in a standby (docs/internals/formats/standby.md). It only grows.
 namespace step_count {
 
 inline constexpr unsigned kFillShift = 44;

@@ -5,7 +5,7 @@
 #include "replica/state_machine.h"
 
 // A command enters the log behind the epoch and the time of day at which its leader took it. See
-// docs/formats/replica-records.md.
+// docs/internals/formats/replica-records.md.
 namespace th::replica {
 
 // Entries of format 4 and earlier have no stamp. They start with the small number of their kind.

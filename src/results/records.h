@@ -4,7 +4,7 @@
 #include "env/key_value.h"
 #include "results/retention.h"
 
-// What a result group keeps in the key-value store. docs/formats/results.md describes it.
+// What a result group keeps in the key-value store. docs/internals/formats/results.md describes it.
 namespace th::results {
 
 inline constexpr std::uint32_t kFormat = 5;

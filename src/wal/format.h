@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of a segment, as docs/formats/log.md describes them.
+// The bytes of a segment, as docs/internals/formats/log.md describes them.
 
 #include <bit>
 #include <cstring>

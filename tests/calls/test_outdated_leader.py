@@ -30,7 +30,7 @@ PERIOD = {"from": "2026-01-01T00:00:00Z", "to": "2026-02-01T00:00:00Z"}
 
 
 def dialler_and_lane(hello: bytes) -> tuple[int, int]:
-    """See docs/formats/wire.md."""
+    """See docs/internals/formats/wire.md."""
     rest = iter(hello.removeprefix(b"tallyhost"))
     _version, _size, dialler, _run, _cluster, address = (next(b for b in rest if b < 128) for _ in range(6))
     has_lane, lane = bytes(rest)[address : address + 2]

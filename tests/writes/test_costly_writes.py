@@ -19,7 +19,7 @@ def cost_of_post(cluster, table, header, lines):
 
 
 def mix(state, token):
-    """The hash of docs/formats/blocks.md."""
+    """The hash of docs/internals/formats/blocks.md."""
     value = ((state ^ token) + 0x9E3779B97F4A7C15) & MASK
     for _ in range(2):
         value = (value ^ value >> 32) * 0xD6E8FEB86659FD93 & MASK

@@ -4,8 +4,8 @@
 
 namespace th::archive {
 
-// Cuts the old partitions into the steps that fill another number of new ones (docs/formats/backup.md). The same image
-// always gives the same steps. Blocks.
+// Cuts the old partitions into the steps that fill another number of new ones (docs/internals/formats/backup.md). The
+// same image always gives the same steps. Blocks.
 class Repartition {
  public:
   // All that can be refused is refused here. `old` has had all its steps, and outlives the result.

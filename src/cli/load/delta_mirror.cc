@@ -12,7 +12,7 @@ namespace {
 
 std::string position_name(const std::string& root) { return root + "/_delta_log"; }
 
-// See docs/formats/sources.md.
+// See docs/internals/formats/sources.md.
 SourceRecord record_of(const std::string& root, const DeltaPosition& position, const Loading& loading,
                        const Schema& schema) {
   SourceRecord record{.name = position_name(root),

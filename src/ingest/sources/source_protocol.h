@@ -2,7 +2,7 @@
 
 #include "ingest/write/piece_options.h"
 
-// What the commands add to their requests, beside the encoded bodies. See docs/formats/sources.md.
+// What the commands add to their requests, beside the encoded bodies. See docs/internals/formats/sources.md.
 namespace th {
 
 // Every request of a loader or a follower has it: the mark of the declared losses at the command's start, in decimal.

@@ -34,8 +34,8 @@ struct Greeted {
   Hello peer;
 };
 
-// Proves to each side that the other knows the secret, without sending it. docs/formats/wire.md has the steps.
-// Until then the other side gets a few seconds and two small frames. Used on one loop's thread.
+// Proves to each side that the other knows the secret, without sending it. docs/internals/formats/wire.md has the
+// steps. Until then the other side gets a few seconds and two small frames. Used on one loop's thread.
 class Handshake final : Stream::Owner {
  public:
   using Side = TlsSession::Side;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The layout of a block file (docs/formats/blocks.md): a head, the columns, and a filter of primary keys.
+// The layout of a block file (docs/internals/formats/blocks.md): a head, the columns, and a filter of primary keys.
 
 #include <vector>
 

@@ -3,8 +3,8 @@
 #include "base/hash.h"
 #include "rows/block/block_reader.h"
 
-// The map of a column, and the bytes of it that follow the column in its block (docs/formats/blocks.md). None of these
-// sets StripMap::offset.
+// The map of a column, and the bytes of it that follow the column in its block (docs/internals/formats/blocks.md). None
+// of these sets StripMap::offset.
 namespace th::rows {
 
 // As in Extent::sum.

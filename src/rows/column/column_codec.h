@@ -1,6 +1,6 @@
 #pragma once
 
-// How one column of a block is stored (docs/formats/blocks.md).
+// How one column of a block is stored (docs/internals/formats/blocks.md).
 
 #include "rows/column/frames.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// How an array of integers is stored: in frames of 128, each with a base and a width (docs/formats/blocks.md).
+// Integers are stored in frames of 128, each with a base and a width (docs/internals/formats/blocks.md).
 
 #include "base/codec.h"
 #include "rows/column/column.h"

@@ -5,8 +5,8 @@
 
 namespace th::rows {
 
-// A copy of some columns of some blocks, sorted by one column, its *key* (docs/formats/keys.md). It numbers the rows
-// through all of its blocks, dead ones too, and so says nothing that the blocks do not. Safe from any thread.
+// A copy of some columns of some blocks, sorted by one column, its *key* (docs/internals/formats/keys.md). It numbers
+// the rows through all of its blocks, dead ones too, and so says nothing that the blocks do not. Safe from any thread.
 class KeyFile : public std::enable_shared_from_this<KeyFile> {
  public:
   static constexpr std::uint32_t kFormat = 3;

@@ -4,9 +4,9 @@
 
 namespace th::rows {
 
-// The key files of one table of one replica, by one column (docs/storage.md). There are none until something demands
-// them. They are made in the background, nothing waits for them, and any may be lost. Safe from
-// any thread.
+// The key files of one table of one replica, by one column (docs/internals/storage.md). There are none until something
+// demands them. They are made in the background, nothing waits for them, and any may be lost. Safe from any
+// thread.
 class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
  public:
   KeyFiles(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Layout> layout, std::uint32_t key_position);

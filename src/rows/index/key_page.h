@@ -1,6 +1,6 @@
 #pragma once
 
-// One page of a key file (docs/formats/keys.md).
+// One page of a key file (docs/internals/formats/keys.md).
 
 #include <absl/container/inlined_vector.h>
 

@@ -12,8 +12,8 @@ namespace th::rows {
 // bits that name the bucket leave room for the number, and a row takes four bytes. With 2^18 stretches, say, the hash
 // 0xABCDEF12 is in bucket 0xABCDEF12 >> 14, as its low 14 bits followed by 18 of the stretch.
 //
-// Its file (docs/formats/locators.md) outlasts the process. It lists dead rows too, since a restart may go back to a
-// checkpoint in which they live.
+// Its file (docs/internals/formats/locators.md) outlasts the process. It lists dead rows too, since a restart may go
+// back to a checkpoint in which they live.
 class Locator {
  public:
   static constexpr std::uint32_t kStretchRows = 128;

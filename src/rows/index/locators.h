@@ -17,9 +17,9 @@ struct LocatorPlan {
   std::shared_ptr<const void> ticket = std::make_shared<bool>();
 };
 
-// The locators of one table (docs/storage.md). It has none while the ranges of its keys rule out most blocks. A settled
-// block that writes find dear to search joins one in the background, and any locator may be lost. A *loose* block is in
-// none. One thread at a time; `layout` is always the table's current one.
+// The locators of one table (docs/internals/storage.md). It has none while the ranges of its keys rule out most blocks.
+// A settled block that writes find dear to search joins one in the background, and any locator may be lost. A *loose*
+// block is in none. One thread at a time; `layout` is always the table's current one.
 class Locators {
  public:
   struct Loose {

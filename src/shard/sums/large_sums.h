@@ -9,7 +9,7 @@
 namespace th::sums {
 
 // Adds up tallies that have too many keys for Cells, from rows and from the records of *large* series. Only a stretch
-// has such a series, with a record after every few blocks. See docs/formats/sums.md. One thread.
+// has such a series, with a record after every few blocks. See docs/internals/formats/sums.md. One thread.
 //
 // A `sign` is 1 or -1. After an error the sums are of no use.
 class LargeSums {

@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of a series, and where they lie. See docs/formats/sums.md.
+// The bytes of a series, and where they lie. See docs/internals/formats/sums.md.
 
 #include <absl/container/node_hash_map.h>
 

@@ -6,8 +6,8 @@
 
 namespace th::sums {
 
-// Answers the orders of `row` stages from stored sums (docs/formats/sums.md). Each has one plan, and one fallback: a
-// run on all its rows. An order whose reads miss the page cache is parked, and holds no thread. Loop thread only.
+// Answers the orders of `row` stages from stored sums (docs/internals/formats/sums.md). Each has one plan and one
+// fallback: a run on all its rows. An order that misses the page cache is parked without a thread. Loop thread only.
 class SumRunner {
  public:
   using Setup = OrderRun::Setup;

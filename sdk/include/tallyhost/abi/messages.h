@@ -31,7 +31,7 @@
 
 namespace tallyhost::abi {
 
-// Modules of every earlier version still load. docs/guest-abi.md says how they differ.
+// Modules of every earlier version still load. docs/internals/guest-abi.md says how they differ.
 inline constexpr std::uint32_t kVersion = 4;
 
 // Rises with each release that mends a wrong answer of the C++ SDK, which a service gets only by being built again.

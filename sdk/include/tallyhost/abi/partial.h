@@ -1,6 +1,6 @@
 #pragma once
 
-// The bytes of a partial, as guests output them, hosts merge them and reducers read them. See docs/formats/partials.md.
+// The bytes of a partial, as guests write, hosts merge and reducers read them (docs/internals/formats/partials.md).
 //
 // A partial is a list of named tallies. A tally has distinct keys, in any order, and columns of integers that merge by
 // sum, minimum or maximum. Everything else (scalars, float sums, sketches, lists) is built from these by the SDK.

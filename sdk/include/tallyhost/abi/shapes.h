@@ -1,6 +1,6 @@
 #pragma once
 
-// The functions of the shapes `row` and `key`, which cannot keep state. See docs/guest-abi.md.
+// The functions of the shapes `row` and `key`, which cannot keep state. See docs/internals/guest-abi.md.
 //
 // The runtime calls the export
 //   th_prepare(stage, address, size) -> word   takes Plan::args, and decodes them to where its functions will look
