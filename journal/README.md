@@ -190,6 +190,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [tops-across-hosts.md](tops-across-hosts.md) | how often 50 hosts need a later round for a top, and what now spares it |
 | [figures-of-0.7.md](figures-of-0.7.md) | every run behind the published figures: goodputs, peers, the archive, `follow` and SQL |
 | [earlier-runs.md](earlier-runs.md) | the figures of earlier releases |
+| [earlier-releases.md](earlier-releases.md) | the notes and upgrade steps of releases up to 0.8.0 |
 | [bursts.md](bursts.md) | how long bursts of writes and calls linger, with two nodes of five paused |
 | [void-run.md](void-run.md) | a benchmark run with 26 wrong sums, and what is known of their cause |
 | [bugs-fault-run.md](bugs-fault-run.md) | bugs that the fault run found, and the planted ones that it catches |

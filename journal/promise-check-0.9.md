@@ -37,7 +37,7 @@ Two things show that the judge can see a fault.
 - Each record was doctored, in 61 ways in all, of which 22 are new. In every run, each kind of lie that could be told was caught.
 - A build without the stage's fence in the partitions gave 151 violations of SW3 in 8,780 answers: an insert was acknowledged beside a stage, and vanished.
 
-One further run at 426bf784 gave 19 violations, and the checker was wrong. It expected tokens to outlast a rescue that [ends them](../docs/operations.md#a-lost-majority). Its operator now gives `--keep-tokens`, and a second model found that as strict.
+One further run at 426bf784 gave 19 violations, and the checker was wrong. It expected tokens to outlast a rescue that [ends them](../docs/recovery.md#a-lost-majority). Its operator now gives `--keep-tokens`, and a second model found that as strict.
 So the rescue that ends tokens is checked only by `tests/access`.
 
 ## New promises

@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md, on real processes."""
+"""The procedures of docs/operations.md and docs/recovery.md, on real processes."""
 
 import shutil
 

@@ -184,7 +184,7 @@ class Examiner {
     if (!minority.empty()) {
       add("critical", "No majority of replicas is running for " + name_groups(minority),
           fmt::format("Bring back {}, with the data folders intact. If the disks are gone for good, see \"A lost "
-                      "majority\" in operations.md.",
+                      "majority\" in recovery.md.",
                       listed("node", needed)));
     }
     if (!in_doubt.empty()) {
@@ -196,7 +196,7 @@ class Examiner {
     if (!diskless.empty()) {
       add("critical", "Most replicas have lost their disks, for " + name_groups(diskless),
           "Start those nodes on their earlier data folders. If all are gone for good, see \"A lost majority\" in "
-          "operations.md, and run: " +
+          "recovery.md, and run: " +
               command);
     }
     if (!other.empty()) {
