@@ -1,4 +1,8 @@
 enable_testing()
+# Libraries come from the system. An active conda environment, which is first on PATH, has other builds of some.
+set(CMAKE_FIND_USE_SYSTEM_ENVIRONMENT_PATH OFF)
+set(CMAKE_FIND_USE_CMAKE_ENVIRONMENT_PATH OFF)
+set(PKG_CONFIG_USE_CMAKE_PREFIX_PATH OFF)
 find_package(Threads REQUIRED)
 find_package(GTest REQUIRED)
 find_package(OpenSSL REQUIRED)
