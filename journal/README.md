@@ -2,7 +2,8 @@
 
 Why things are as they are: each problem, the options with their figures, and what failed. The figures are those of the
 code at the time; the current ones are in [docs/performance.md](../docs/performance.md). The *starting design* is the
-outline that was written before the code. A decision that has been replaced stays here as it was written.
+outline that was written before the code. A decision that has been replaced stays here as it was written, and the last table lists records, which decide nothing.
+The [glossary](../docs/glossary.md#words-of-the-code) explains the words that the manual does not use.
 
 [bugs/](bugs/README.md) has one file for each bug that was known at b4b186c or found since. The testers that it names are models.
 
@@ -14,10 +15,10 @@ outline that was written before the code. A decision that has been replaced stay
 | [where-the-time-goes.md](where-the-time-goes.md) | where the time goes with 40 billion rows on 300 machines | Current |
 | [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [earlier-fleets.md](earlier-fleets.md) | short windows on 12 to 1,000 nodes, before 0.3.0 | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
-| [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused | Current |
+| [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused | Replaced by [one-admission.md](one-admission.md) and [shapes.md](shapes.md) |
 | [overload.md](overload.md) | surviving clients that retry at once | Replaced by [admission.md](admission.md) |
 | [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs | Replaced by [one-admission.md](one-admission.md) |
-| [neighbours.md](neighbours.md) | one account of memory, dear work on its own threads, answers in pieces, gentle rebuilds | Current |
+| [neighbours.md](neighbours.md) | one account of memory, expensive work on its own threads, answers in pieces, gentle rebuilds | Current |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses | Current |
 | [top-k.md](top-k.md) | exact rankings without sending whole tallies | Current |
 | [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds | Current |
@@ -30,9 +31,13 @@ outline that was written before the code. A decision that has been replaced stay
 | [short-windows.md](short-windows.md) | pages and bands, and why the table copies stay | Replaced by [stored-tree.md](stored-tree.md) and [rosters.md](rosters.md) |
 | [stored-tree.md](stored-tree.md) | one stored tree of slices in place of table copies, pages and bands | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
 | [rosters.md](rosters.md) | short windows with any threshold, from flat running totals | Replaced by [recent-rows.md](recent-rows.md); the code is in 8646e1e2 |
-| [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost | Current |
-| [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole | Current |
+| [many-partitions.md](many-partitions.md) | why `recent` had doubled its memory, its profile on twelve nodes, and sheets for lists, which lost | Replaced by [recent-rows.md](recent-rows.md); the code is in 8646e1e2 |
+| [whole-tallies.md](whole-tallies.md) | a base and a patch for the tallies that rankings need whole | Current, with [large-tallies.md](large-tallies.md) |
 | [making-slices.md](making-slices.md) | one pass for all families, memory as a cache of the files, and who pays for building | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
+| [edges.md](edges.md) | a budget for each class of `history`, and what made the edges of windows cheaper | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
+| [fresh-windows.md](fresh-windows.md) | the roofline of a window without a kept sum, shortlists of keys, and why finer leaves did not pay | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
+| [ladders.md](ladders.md) | prefix sums for the blocks that windows cut, and why compiling by a profile gained little | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
+| [tops-across-hosts.md](tops-across-hosts.md) | how often 50 hosts need a later round for a top, and what now spares it | Replaced by [watched-keys.md](watched-keys.md); the code is in 8646e1e2 |
 | [stored-sums.md](stored-sums.md) | prefix sums that are used where they lie | Current |
 | [one-read-path.md](one-read-path.md) | deleting the slices, what had to stay, and sums during an upgrade | Current |
 | [recent-rows.md](recent-rows.md) | one copy of recent rows for a host with many small partitions | Current |
@@ -43,12 +48,12 @@ outline that was written before the code. A decision that has been replaced stay
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
 | [cost-of-an-order.md](cost-of-an-order.md) | what stored sums keep in memory, finer steps, and one run of a function for all filters | Current |
 | [edges-and-dead-rows.md](edges-and-dead-rows.md) | from the sums of blocks to the fenced version | Current |
-| [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart | Current |
-| [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields | Current |
+| [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart | Current, but for making slices: see [stored-sums.md](stored-sums.md) |
+| [true-host.md](true-host.md) | why followed partitions took a host's core and memory, and how background work yields | Replaced by [background-work.md](background-work.md) and [stored-sums.md](stored-sums.md) |
 | [first-scans.md](first-scans.md) | what a new question pays for strings, pairs and groups | Current |
-| [string-keys.md](string-keys.md) | one lexicon for the strings of many blocks, so that tops of them go by codes | Current |
+| [string-keys.md](string-keys.md) | one lexicon for the strings of many blocks, so that tops of them go by codes | Current, but for slices: see [variants-on-sums.md](variants-on-sums.md) |
 | [many-filters.md](many-filters.md) | a grain for each family, chains of hundreds of thresholds, and why 500 filters and flat keys still miss | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
-| [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share | Current |
+| [rankings.md](rankings.md) | rankings that no bound proves, and the merge that hosts share | Current, but for slices: see [large-tallies.md](large-tallies.md) |
 | [several-windows.md](several-windows.md) | windows of one snapshot, the latest rows and calendars | Current |
 | [reference-tables.md](reference-tables.md) | grouping by a column of another table | Current |
 | [cheap-gateway.md](cheap-gateway.md) | what a call costs a gateway, and batches between threads | Current |
@@ -61,7 +66,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [shapes.md](shapes.md) | how `row`, `key` and `partition` are spelled | Current |
 | [row-barrier.md](row-barrier.md) | holding a function to keeping no state | Current |
 | [adding-up.md](adding-up.md) | adding up on the host | Current |
-| [row-digest.md](row-digest.md) | which deploys keep their slices | Current |
+| [row-digest.md](row-digest.md) | which deploys keep their sums | Current |
 | [arguments.md](arguments.md) | fine times, absent arguments and the standard library | Current |
 | [wrong-answers.md](wrong-answers.md) | four wrong answers and their causes, audits of shortcuts, and assertions that refuse a call | Current, but for the audits of marks: see [row-barrier.md](row-barrier.md) |
 | [slips.md](slips.md) | how a wrong join key, a kept `Text` or a null pointer is refused, and what the checks cost | Current, but for joins and lists of keys: see [shapes.md](shapes.md) |
@@ -83,7 +88,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [one-sorted-run.md](one-sorted-run.md) | compaction that leaves few blocks over any time | Current |
 | [keyed-scans.md](keyed-scans.md) | what a list of keys costs, warm and cold | Current |
 | [order-cost.md](order-cost.md) | the fixed cost of an order, pages that need no reset, and a chunk's extremes | Current |
-| [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers | Current |
+| [cold-edges.md](cold-edges.md) | pages of old blocks without a new format, what the row cache evicts, and stragglers | Current, but for slices: see [edges-and-dead-rows.md](edges-and-dead-rows.md) |
 | [long-lists.md](long-lists.md) | lists of keys over long windows: key files against a row index and against blocks alone | Current |
 | [sums-by-key.md](sums-by-key.md) | kept sums of busy keys, and indexes on further columns | Current |
 | [finding-rows.md](finding-rows.md) | finding old and random primary keys, and write ids | Current |
@@ -120,14 +125,14 @@ outline that was written before the code. A decision that has been replaced stay
 | [replication.md](replication.md) | heartbeats, snapshots and cutting the log | Current |
 | [small-writes.md](small-writes.md) | spare followers, shared syncs and batched applying | Current |
 | [failover.md](failover.md) | fitting an election inside a call's deadline | Current |
-| [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover | Current |
+| [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover | Replaced by [one-admission.md](one-admission.md) |
 | [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up | Current |
 | [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
 | [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Current |
 | [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Replaced by [one-admission.md](one-admission.md) |
 | [one-admission.md](one-admission.md) | one window for all principals, one order of work, held refusals, and fences beside a load | Current |
 | [repeats-and-loops.md](repeats-and-loops.md) | routes that loop, clients that repeat, a modest principal, and the pace of a load | Current |
-| [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over | Current |
+| [standbys.md](standbys.md) | a follower that leads nothing, so that it can take the busiest partition over | Current, but for rehearsals: see [stored-sums.md](stored-sums.md) |
 | [zone-loss.md](zone-loss.md) | where the time went when a zone was lost; detours around cut links | Current |
 | [old-disks.md](old-disks.md) | what the rule of doubt and floor needed besides | Current, but for promotions: see [doubt-and-swaps.md](doubt-and-swaps.md) |
 | [doubt-and-swaps.md](doubt-and-swaps.md) | whom doubt asks, moves by joint consensus, and the rescue from one disk | Current |
@@ -139,7 +144,7 @@ outline that was written before the code. A decision that has been replaced stay
 | [formation.md](formation.md) | forming and joining without ever making a second cluster | Current |
 | [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current, with [steady-cost.md](steady-cost.md) |
 | [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current |
-| [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current |
+| [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current, but for slices: see [steady-cost.md](steady-cost.md) |
 | [placement.md](placement.md) | where replicas and leaders go | Current |
 | [archive.md](archive.md) | one cut through all logs, and restoring to a time | Current, but for dates and copied clusters: see [undated-stretches.md](undated-stretches.md), [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) |
 | [undated-stretches.md](undated-stretches.md) | refusing times on which too few clocks agreed | Current |
@@ -184,10 +189,6 @@ outline that was written before the code. A decision that has been replaced stay
 | [cost-of-0.5.md](cost-of-0.5.md) | the same for 0.5.0 |
 | [cost-of-0.6.md](cost-of-0.6.md) | the same for 0.6.0 |
 | [host-profile.md](host-profile.md) | where a host spends its time, beside the least that it could; cold reads, the scrub and wake-ups |
-| [edges.md](edges.md) | a budget for each class of `history`, and what made the edges of windows cheaper. Of slices, whose code is in 8646e1e2 |
-| [fresh-windows.md](fresh-windows.md) | the roofline of a window without a kept sum, shortlists of keys, and why finer leaves did not pay. Of slices, whose code is in 8646e1e2 |
-| [ladders.md](ladders.md) | prefix sums for the blocks that windows cut, and why compiling by a profile gained little. Of slices, whose code is in 8646e1e2 |
-| [tops-across-hosts.md](tops-across-hosts.md) | how often 50 hosts need a later round for a top, and what now spares it |
 | [figures-of-0.7.md](figures-of-0.7.md) | every run behind the published figures: goodputs, peers, the archive, `follow` and SQL |
 | [earlier-runs.md](earlier-runs.md) | the figures of earlier releases |
 | [earlier-releases.md](earlier-releases.md) | the notes and upgrade steps of releases up to 0.8.0 |

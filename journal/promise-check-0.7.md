@@ -421,7 +421,7 @@ During the lag, `status` said that the archive waited for a new base. By the cod
 
 ### Verdicts at 28574ebb
 
-The list is that of the earlier checks, compared again with the brief and [the guarantees](../docs/guarantees.md). I7 and I8 are new. The numbers are checks in the nine records.
+The list is that of the earlier checks, compared again with the requirements and [the guarantees](../docs/guarantees.md). I7 and I8 are new. The numbers are checks in the nine records.
 
 | Promises | Verdict | Checks |
 |---|---|---|

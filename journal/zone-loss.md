@@ -40,3 +40,13 @@ A quick `503` would help a client that retries refusals. For one that does not, 
 A node that could not reach a leader in office refused its requests. Now a follower that still names the leader passes them on. That follower
 is asked anyway, to find a successor, and its answer shows that both halves of the way work. A relay chosen at random would need a timeout
 of its own to find that out. The third node decides nothing, so the promises rest on what already made a repeat harmless.
+
+## The simulator's figures, before stored sums
+
+From `tallysim --zone-loss 300`. Without a fault the median was about 100 ms, and the slowest call of a second about 200 ms.
+
+| 300 hosts, `--trial 3` | All groups led | Missed | Slowest call through a sound gateway: around the fault, later |
+|---|---|---|---|
+| Cut off, 2,000 calls/s | 350 ms | 0 | 735 ms, 298 ms |
+| Without power, 2,000 calls/s | 330 ms | 0 | 796 ms, 239 ms |
+| Cut off with two gateways, 200 calls/s | 370 ms | 49, nearly all in the first second | 603 ms, 255 ms |
