@@ -57,7 +57,7 @@ struct ColumnWriter::Forms {
   }
   static double real(Writer writer, Row row) {
     const query::Type type = writer.column_->type;
-    if (type.is_float()) return query::real_of(cell(writer, row));
+    if (type.is_float()) return query::real_of(query::printable(cell(writer, row), type));
     Bytes digits;
     append_decimal(digits, cell(writer, row), type.scale);
     double nearest = 0;

@@ -173,8 +173,32 @@ class Extras(Relations):
             f"select kind, {measure} from {self.table}{self.where()} group by 1 order by 1",
         )
 
+    def signs_of_zeros(self) -> str:
+        """A float travels before it divides. DuckDB loses the sign in what it sorts by, and in an outer column."""
+        table, tags = self.table, f"{self.table}_tags"
+        value = self.pick("ratio", "-ratio", "ratio * (score - 50)", "round(ratio / -400)")
+        rows = f"select id, account, {value} as y from {table}{self.where()}"
+        moved = self.pick("lag(y)", "lead(y, 2)", "first_value(y)")
+        carried = self.pick(
+            f"{rows} order by {self.pick('y * 1', 'y * 1 desc', 'ts desc', 'abs(y)')}, id limit 90",
+            f"{rows} union all select tid, owner, null from {tags}",
+            f"select id, account, {moved} over (partition by {self.pick('account', 'y * 1')} order by id) y from ({rows}) r",
+            f"select distinct on (account) * from ({rows}) r order by account, abs(y), id",
+            f"select id, owner account, y from ({rows}) r {self.pick('', 'right', 'full')} join {tags} on tid = id % 99",
+        )
+        source = f"({self.pick(rows, carried, carried)}) v"
+        return self.pick(
+            self.select(["id", "1 / y < 0", "y::text"], source),
+            self.select(["y = 0", "tid / y < 0", "count(*)"], f"{source} join {tags} on owner = account group by 1, 2"),
+            self.select(["y", "count(*)", "count(*) filter (where 1 / y < 0)"], f"{source} group by 1"),
+            self.select(
+                ["tid", f"exists (select 1 from {source} where account = owner and y = 0 and tid / y < 0)"], tags
+            ),
+        )
+
     def query(self) -> str:
         return self.pick(
             *(self.outer_join, self.join_using, self.set_operation, self.first_rows, self.first_rows, self.lists),
             *(self.quantified, self.grouping_sets, self.dependent, self.dependent, self.series, self.functions),
+            self.signs_of_zeros,
         )

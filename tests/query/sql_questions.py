@@ -36,6 +36,8 @@ SCHEMA = {
     "order_by": "ts",
     "primary_key": ["account", "id"],
 }
+# Writes to its last column change no answer, as DuckDB does not get it.
+STAMPED = SCHEMA | {"columns": [*SCHEMA["columns"], {"name": "stamp", "type": "int64", "nullable": True}]}
 START = datetime.datetime(2025, 12, 20)
 DAYS = 80
 KINDS = ["purchase", "refund", "transfer", "chargeback"]
@@ -57,7 +59,7 @@ def draw_row(draw: random.Random, number: int) -> dict[str, Any]:
         "big": draw.choice([-(2**63), 2**63 - 1, 2**53 + 1, 0, -1, 2**62]),
         "price": f"{draw.randrange(-500, 5000) / 100:.2f}",
         "fee": draw.choice(["0.999", "-0.001", "0.25", "0.005", "0"]),
-        "ratio": draw.randrange(-40, 400) / 8,
+        "ratio": draw.choices([draw.randrange(-40, 400) / 8, 0.0, -0.0], [20, 1, 1])[0],
         "flag": draw.random() < 0.5,
         "note": draw.choice([*NOTES, f"n{draw.randrange(5000)}"]),
         "seen": draw.choice(SEEN) + "Z",
@@ -104,13 +106,13 @@ def has_type(value: Any, name: str) -> bool:
 class Twins:
     """One table in both."""
 
-    def __init__(self, cluster: Cluster, table: str, seed: int, rows: int) -> None:
+    def __init__(self, cluster: Cluster, table: str, seed: int, rows: int, schema: dict[str, Any] = SCHEMA) -> None:
         self.cluster, self.table, self._draw, self._count = cluster, table, random.Random(seed), 0
         self._rows: dict[int, dict[str, Any]] = {}
         self.database = duckdb.connect(config={"threads": 1})
         # Its rewriting of comparisons and aggregates is not the reference.
         self.database.execute("set TimeZone = 'UTC'; pragma disable_optimizer")
-        cluster.create_table(table, SCHEMA)
+        cluster.create_table(table, schema)
         self.change(rows, 0)
 
     def change(self, added: int, touched: int) -> None:
@@ -125,6 +127,11 @@ class Twins:
             keys = [{"account": row["account"], "id": row["id"]} for row in gone]
             self.cluster.retrying("POST", f"/v1/tables/{self.table}/deletions", keys).ok()
         self.copy(self.table, COLUMNS, list(self._rows.values()))
+
+    def stamp(self, stamp: int) -> None:
+        """Replaces some rows of a STAMPED table. It may run beside compare()."""
+        rows = [row | {"stamp": stamp} for row in random.Random(stamp).sample(list(self._rows.values()), 40)]
+        self.cluster.retrying("POST", f"/v1/tables/{self.table}/rows?on_conflict=replace", rows).ok()
 
     def copy(self, table: str, columns: dict[str, tuple[str, str, bool]], rows: list[dict[str, Any]]) -> None:
         """To DuckDB."""
@@ -147,7 +154,7 @@ class Twins:
         except (duckdb.OutOfRangeException, duckdb.ConversionException):
             return "overflow"
         answer = json.loads(response.body, parse_float=Decimal)
-        ours = [list(row.values()) for row in answer["rows"]]
+        ours = [[cell for name, cell in row.items() if name != "stamp"] for row in answer["rows"]]
         for row in answer["rows"]:
             assert all(has_type(row[each["name"]], each["type"]) for each in answer["columns"]), f"{sql}: {answer}"
         assert len(ours) == len(theirs), f"{sql}: {len(ours)} rows, and not {len(theirs)}"

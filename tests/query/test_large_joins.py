@@ -53,3 +53,11 @@ def test_a_left_join_of_a_large_table_moves_no_rows_that_were_not_asked_for(star
         )
     ]
     assert outcomes == ["rows"] * 5
+
+
+def test_a_right_join_in_brackets_is_joined_first(start_cluster: StartCluster) -> None:
+    twins = start_twins(start_cluster)
+    a, b, c = (add_table(twins, [{"k": n, "id": n, "v": n % size} for n in range(size)]) for size in (3000, 40, 3000))
+    for tie in ("b.v = a.v", "coalesce(b.v, 7) = a.v"):
+        sql = f"select count(*), sum(a.id - c.v) from {a} a join ({b} b right join {c} c on b.id = c.id) on {tie}"
+        assert twins.compare(sql) == "rows"

@@ -5,6 +5,7 @@ import json
 import os
 import random
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from conftest import StartCluster
 from harness import Cluster, eventually
 from sql_extras import Extras
 from sql_functions import Functions
-from sql_questions import Questions, Twins, ask
+from sql_questions import STAMPED, Questions, Twins, ask
 from sql_relations import Relations, add_accounts, add_small_tables
 from test_old_keys import upgrade
 
@@ -115,6 +116,30 @@ def test_sums_writes_and_a_failover(start_cluster: StartCluster, seed: int) -> N
         twins.change(added=200, touched=30)
     others = [node for node in cluster.ids if node != leader]
     assert sum(cluster.metric("sums_orders_total", node) for node in others) > 0
+    assert sum(cluster.metric("reuse_differences_total", node) for node in cluster.ids) == 0
+
+
+@SEEDS
+def test_random_statements_of_all_kinds_during_writes_and_faults(start_cluster: StartCluster, seed: int) -> None:
+    cluster = start_cluster(partitions=6, limits=LIMITS)
+    twins = Twins(cluster, "t", seed, rows=2000, schema=STAMPED)
+    add_small_tables(twins, seed)
+    draw = random.Random(seed)
+    kinds = [kind(draw, twins.table) for kind in (Questions, Functions, Relations, Extras)]
+    outcomes, stamps = Counter(), itertools.count()
+    for fail, mend in ((cluster.pause, cluster.resume), (cluster.kill, cluster.start)):
+        queries = [kind.query() for _ in range(15) for kind in kinds]
+        node, fails_after = draw.choice(cluster.ids[1:]), draw.randrange(1, 30)
+        with ThreadPoolExecutor(max_workers=1) as asker:
+            answers = [asker.submit(twins.compare, sql) for sql in queries]
+            for awaited, step in ((fails_after, fail), (fails_after + 15, mend), (-1, None)):
+                while not answers[awaited].done():
+                    twins.stamp(next(stamps))
+                if step:
+                    step(node)
+        outcomes.update(answer.result() for answer in answers)
+        twins.change(added=100, touched=30)
+    assert outcomes["rows"] > 70
     assert sum(cluster.metric("reuse_differences_total", node) for node in cluster.ids) == 0
 
 

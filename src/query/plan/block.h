@@ -68,6 +68,7 @@ struct Block {
   std::vector<TermId> where;
   bool is_grouped = false;  // Then what follows rests on a column only through a key or an aggregate.
   std::vector<TermId> keys;
+  std::vector<TermId> carried;  // Keys that the statement does not group by, and that other keys determine.
   std::vector<Aggregated> aggregates;
   std::optional<Certain> certain;
   bool may_be_windowed = false;  // See groups_as_windows().

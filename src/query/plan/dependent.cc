@@ -32,7 +32,9 @@ Result<> for_each_binding(Context& context, Block& block, const Domain& domain) 
     const bool is_one_group = block.keys.empty();
     block.keys.insert(block.keys.begin(), domain.number);
     for (const TermId column : domain.columns) {
-      if (!contains(block.keys, column)) block.keys.push_back(column);
+      if (contains(block.keys, column)) continue;
+      block.keys.push_back(column);
+      block.carried.push_back(column);
     }
     if (is_one_group) block.certain = {.source = bindings, .keys = block.keys};
   }
@@ -84,14 +86,17 @@ Result<Flow> join_dependent(Context& context, JoinKind kind, Flow flow, Source s
                             std::vector<TermId> wanted, std::vector<TermId> on) {
   TH_ENSURE(source.domain.has_value(), "a dependent source has a domain");
   const Domain domain = *source.domain;
-  const std::uint32_t first = TH_TRY(append(context, flow, domain.outer));
+  std::vector<TermId> cells;
+  for (const TermId id : domain.outer) cells.push_back(TH_TRY(context.terms.cell_if_float(id)));
+  cells.insert(cells.end(), domain.outer.begin(), domain.outer.end());
+  const std::uint32_t first = TH_TRY(append(context, flow, cells));
   WindowPlan numbering{.calls = {{WindowFunction::dense_rank}}};
   for (const std::uint32_t column : places_from(first, domain.outer.size())) numbering.sorts.push_back({column});
   push(flow, std::move(numbering));
   const TermId number = flow.columns.emplace_back(TH_TRY(context.add_column(Type())));
   // Both sides of the join read these rows, which are made once.
   const Relation* const rows = context.surroundings.rows_of(flow.tree);
-  Flow bindings{make_tree(rows != nullptr ? *rows : Relation()), std::vector(first, kNoTerm)};
+  Flow bindings{make_tree(rows != nullptr ? *rows : Relation()), std::vector(first + domain.outer.size(), kNoTerm)};
   if (rows != nullptr) flow.tree = bindings.tree;
   bindings.columns.insert(bindings.columns.end(), domain.columns.begin(), domain.columns.end());
   bindings.columns.push_back(domain.number);

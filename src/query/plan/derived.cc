@@ -107,6 +107,7 @@ Result<Tree> plan_counted(Context& context, Block branch, bool is_left) {
     branch.aggregates.push_back({{Fold::count, std::exchange(count, result)}, result});
   }
   const TermId none = TH_TRY(context.terms.integer(0));
+  for (Block::Output& output : branch.outputs) output.term = TH_TRY(context.terms.with_one_zero(output.term));
   branch.outputs.push_back({"", is_left ? count : none});
   branch.outputs.push_back({"", is_left ? none : count});
   return TH_TRY(plan_block(context, std::move(branch))).tree;

@@ -94,21 +94,6 @@ Result<> attach_to_sides(Context& context, Flow& left, Flow& right, std::span<co
   return {};
 }
 
-// The float x, if the term is `x = 0 AND 1 / x < 0`.
-std::optional<TermId> tested_for_negative_zero(const Terms& terms, TermId id) {
-  if (terms[id].op != Op::all) return std::nullopt;
-  const Term& zero = terms[terms[id].args[0]];
-  const Term& sign = terms[terms[id].args[1]];
-  if (zero.op != Op::within || zero.low.value() != 0 || zero.high.value() != 0) return std::nullopt;
-  if (sign.op != Op::within || sign.high.value() != -1) return std::nullopt;
-  const Term& inverse = terms[sign.args[0]];
-  if (inverse.op != Op::divide || inverse.type.kind != Kind::real || inverse.args[1] != zero.args[0])
-    return std::nullopt;
-  const Term& one = terms[inverse.args[0]];
-  if (one.op != Op::constant || one.low.value() != ordered(1.0)) return std::nullopt;
-  return zero.args[0];
-}
-
 }  // namespace
 
 std::vector<std::uint32_t> places_from(std::uint32_t first, std::size_t count) {
@@ -154,6 +139,12 @@ Result<Flow> project(Context& context, Flow flow, std::span<const TermId> wanted
   TH_TRY(attach(context, flow, wanted));
   if (!std::ranges::equal(flow.columns, wanted)) TH_TRY(push_compute(context, flow, {}, wanted));
   return flow;
+}
+
+Result<Flow> project_as_keys(Context& context, Flow flow, std::span<const TermId> wanted) {
+  std::vector<TermId> keys;
+  for (const TermId id : wanted) keys.push_back(TH_TRY(context.terms.with_one_zero(id)));
+  return Flow{TH_TRY(project(context, std::move(flow), keys)).tree, {wanted.begin(), wanted.end()}};
 }
 
 // Those without a lookup go first, so that it has fewer rows to join.
@@ -250,17 +241,6 @@ std::map<TermId, TermId> as_inputs(const Terms& terms, std::span<const TermId> c
     const TermId id = columns[at];
     if (id != kNoTerm && !terms.facts(id).is_fixed && copied.try_emplace(id, list.size()).second)
       list.push_back({.op = Op::input, .type = terms.type(id), .nullable = terms[id].nullable, .low = {at}});
-  }
-  // A column has no -0.0, but another may say where it was.
-  for (const auto [id, place] : copied) {
-    const std::optional<TermId> real = tested_for_negative_zero(terms, id);
-    if (!real || !copied.contains(*real)) continue;
-    const Type type = terms.type(*real);
-    const auto zero = static_cast<TermId>(list.size());
-    list.push_back({.op = Op::constant, .type = type, .low = abi::Wide::of(kNegativeZero)});
-    list.push_back(
-        {.op = Op::choose, .type = type, .nullable = terms[*real].nullable, .args = {place, zero, copied[*real]}});
-    copied[*real] = zero + 1;
   }
   return copied;
 }

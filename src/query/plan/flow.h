@@ -14,6 +14,8 @@ Result<> attach(Context& context, Flow& flow, std::span<const TermId> wanted);
 Result<std::uint32_t> append(Context& context, Flow& flow, std::span<const TermId> wanted);
 // Has exactly these columns.
 Result<Flow> project(Context& context, Flow flow, std::span<const TermId> wanted);
+// The same, in which floats have only one zero.
+Result<Flow> project_as_keys(Context& context, Flow flow, std::span<const TermId> wanted);
 Result<> filter(Context& context, Flow& flow, std::span<const TermId> conditions);
 // No AND joins the conditions of `on`.
 Result<Flow> join(Context& context, JoinKind kind, Flow left, Flow right, std::span<const TermId> on);

@@ -1,5 +1,6 @@
 #include "query/plan/joined_groups.h"
 
+#include "base/contains.h"
 #include "query/plan/flow.h"
 #include "query/plan/joins.h"
 #include "query/plan/narrowing.h"
@@ -132,6 +133,7 @@ Result<Grouping> plan_grouping(Context& context, Block& block) {
   Joins joins = TH_TRY(Joins::make(context, block));
   for (const TermId key : block.keys) joins.need(key);
   std::vector<TermId> columns = block.keys;
+  for (TermId& key : columns) key = contains(block.carried, key) ? key : TH_TRY(context.terms.with_one_zero(key));
   GroupPlan plan{places_from(0, block.keys.size())};
   const auto column_of = [&](TermId id) {
     columns.push_back(id);

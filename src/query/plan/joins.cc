@@ -1,5 +1,7 @@
 #include "query/plan/joins.h"
 
+#include <ranges>
+
 #include "base/contains.h"
 #include "query/plan/dependent.h"
 #include "query/plan/derived.h"
@@ -36,49 +38,36 @@ Turn turn_of(const Side& side) {
 
 bool is_within(Owners some, Owners all) { return (some & ~all).none(); }
 
-// The floats whose zero may show its sign before the block's rows are grouped: in a divisor, or through a function.
-std::set<TermId> signed_floats(const Context& context, const Block& block) {
-  std::vector<TermId> roots = block.keys;
-  std::ranges::copy(block.where, std::back_inserter(roots));
-  for (const Block::Aggregated& each : block.aggregates) roots.push_back(each.aggregate.term);
-  for (const Source& source : block.sources) {
-    std::ranges::copy(source.on, std::back_inserter(roots));
-    std::ranges::copy(source.outer_terms(), std::back_inserter(roots));
-  }
-  std::vector<TermId> operands;
-  context.walk(roots, [&](TermId id) {
-    const Term& term = context.terms[id];
-    if (term.op == Op::divide) operands.push_back(term.args[1]);
-    if (term.op == Op::call && term.type.is_float()) std::ranges::copy(term.args, std::back_inserter(operands));
-    return true;
+// Whether the term is null if all columns of the owner are.
+bool is_null_without(const Context& context, TermId id, Owner owner) {
+  bool is_null = false;
+  context.walk({&id, 1}, [&](TermId part) {
+    const Op op = context.terms[part].op;
+    is_null |= op == Op::input && context.input_of(part).owner == owner;
+    return op != Op::input && keeps_null(op);
   });
-  std::set<TermId> floats;
-  context.walk(operands, [&](TermId id) {
-    if (!context.terms.type(id).is_float() || context.terms.facts(id).is_never_zero) return false;
-    floats.insert(id);
-    return true;
-  });
-  return floats;
+  return is_null;
 }
 
-// A key has only one zero. So where the sign may show, a further key says whether the float is -0.0, and as_inputs()
-// puts the two together again.
-Result<> add_signs_of_zeros(Context& context, const Block& block, std::span<Side> sides) {
-  Terms& terms = context.terms;
-  const std::set<TermId> floats = signed_floats(context, block);
-  for (Side& side : sides) {
-    for (const TermId key : std::vector(side.scan.keys)) {
-      if (terms.type(key).kind != Kind::real || !floats.contains(key)) continue;
-      const TermId is_zero = TH_TRY(terms.within(key, 0, 0));
-      const TermId inverse = TH_TRY(terms.arithmetic('/', TH_TRY(terms.integer(1)), key));
-      const TermId sign = TH_TRY(terms.join(Op::all, is_zero, TH_TRY(terms.within(inverse, -kUnbounded, -1))));
-      if (!contains(side.scan.keys, sign)) side.scan.keys.push_back(sign);
-    }
-  }
-  return {};
+bool fails_without(const Context& context, TermId condition, Owner owner) {
+  const Term& term = context.terms[condition];
+  const bool is_not_null = term.op == Op::negation && context.terms[term.args[0]].op == Op::is_null;
+  return is_null_without(context, is_not_null ? context.terms[term.args[0]].args[0] : condition, owner);
 }
 
 }  // namespace
+
+// From the last, as its condition may do the same for one before it.
+void simplify_left_joins(const Context& context, Block& block) {
+  for (Source& source : block.sources | std::views::reverse) {
+    const auto drops = [&](TermId condition) { return fails_without(context, condition, source.owner); };
+    if (!source.is_left || is_lateral(context, source) ||
+        !std::ranges::any_of(conjuncts_of(context.terms, block.where), drops))
+      continue;
+    source.is_left = false;
+    std::ranges::copy(std::exchange(source.on, {}), std::back_inserter(block.where));
+  }
+}
 
 Result<Joins> Joins::make(Context& context, Block& block) {
   Joins joins(context, block);
@@ -254,8 +243,8 @@ Result<> Joins::scan(Side& side) {
   return filter(context_, *side.flow, {&has_rows, 1});
 }
 
-// One that a condition ties to those joined so far comes before one that would multiply them.
-Side* Joins::next_to_join(Owners joined) {
+// One that a condition ties to those joined so far comes before one that would multiply them, which is counted.
+Side* Joins::next_to_join(Owners joined, int& products) {
   Side* untied = nullptr;
   for (Side& side : sides_) {
     const Owners with_it = joined | only(side.source->owner);
@@ -267,7 +256,23 @@ Side* Joins::next_to_join(Owners joined) {
       return &side;
     if (untied == nullptr) untied = &side;
   }
+  products += untied != nullptr ? 1 : 0;
   return untied;
+}
+
+// The first from which the fewest joins multiply rows, as `b` in `a JOIN (b LEFT JOIN c ON …) ON a.x = coalesce(c.x,
+// 0)`.
+Side& Joins::first_to_join() {
+  constexpr std::size_t kMostTried = 8;
+  std::pair best(INT_MAX, sides_.data());
+  for (Side& first : sides_ | std::views::take(kMostTried)) {
+    if (first.source->is_left || first.is_lateral || best.first == 0) continue;
+    int products = 0;
+    for (Owners joined = only(first.source->owner); const Side* const side = next_to_join(joined, products);)
+      joined.set(side->source->owner);
+    best = std::min(best, {products, &first});
+  }
+  return *best.second;
 }
 
 Result<Flow> Joins::join_side(Flow flow, Side& side) {
@@ -283,7 +288,6 @@ Result<Flow> Joins::join_side(Flow flow, Side& side) {
 }
 
 Result<Flow> Joins::join_all() {
-  if (block_.is_grouped) TH_TRY(add_signs_of_zeros(context_, block_, sides_));
   Side* const top = find_top();
   const auto scan_others = [&]() -> Result<> {
     while (Side* const side = next_to_scan(top)) {
@@ -301,9 +305,10 @@ Result<Flow> Joins::join_all() {
     TH_TRY(scan(*top));
     TH_TRY(scan_others());
   }
-  Flow flow = *sides_[0].flow;
-  Owners joined = only(sides_[0].source->owner);
-  while (Side* const side = next_to_join(joined)) {
+  const Side& first = first_to_join();
+  Flow flow = *first.flow;
+  Owners joined = only(first.source->owner);
+  for (int products = 0; Side* const side = next_to_join(joined, products);) {
     joined.set(side->source->owner);
     const auto waits = [&](TermId id) { return side->source->is_left || !is_within(context_.owners_of(id), joined); };
     const auto ready = std::ranges::stable_partition(rest_, waits);

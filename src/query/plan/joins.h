@@ -4,6 +4,9 @@
 
 namespace th::query {
 
+// A LEFT JOIN becomes an inner one if WHERE drops the rows that it adds. That can be joined in any order.
+void simplify_left_joins(const Context& context, Block& block);
+
 // Plans the FROM and WHERE of a block, so that no row leaves its host unless it was asked for.
 //
 // The hosts of each table apply its own conditions, group its rows by whatever the rest of the block needs of them, and
@@ -54,7 +57,8 @@ class Joins {
   Side* next_to_scan(const Side* last);
   Result<std::size_t> narrow(Side& side, std::size_t most);
   Result<> scan(Side& side);
-  Side* next_to_join(Owners joined);
+  Side* next_to_join(Owners joined, int& products);
+  Side& first_to_join();
   Result<Flow> join_side(Flow flow, Side& side);
 
   Context& context_;

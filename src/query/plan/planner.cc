@@ -39,6 +39,7 @@ std::optional<Scan> as_one_scan(Context& context, const Block& block) {
   Scan scan{.source = &source,
             .where = block.where,
             .keys = block.keys,
+            .folds_zeros = block.carried.empty(),
             .may_be_windowed = block.may_be_windowed,
             .having = block.having};
   for (const auto& [aggregate, result] : block.aggregates) {
@@ -144,6 +145,7 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
 
 Result<Flow> plan_block(Context& context, Block block) {
   move_conditions_of_keys(context, block);
+  simplify_left_joins(context, block);
   TH_TRY(move_joins_to_hosts(context, block));
   Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
   const std::vector<TermId> outputs = block.output_terms();
@@ -152,7 +154,7 @@ Result<Flow> plan_block(Context& context, Block block) {
     TH_TRY(filter(context, flow, block.qualify));
   }
   if (block.distinct) {
-    flow = TH_TRY(project(context, std::move(flow), outputs));
+    flow = TH_TRY(project_as_keys(context, std::move(flow), outputs));
     push(flow, DistinctPlan{places_from(0, outputs.size())});
     if (!std::ranges::all_of(block.sort_terms(), [&](TermId id) { return provides(context, flow, id); }))
       return bad_sql("after SELECT DISTINCT, ORDER BY can use only what is selected");

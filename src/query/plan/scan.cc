@@ -84,7 +84,10 @@ class ScanPlanner {
     if (std::cmp_greater(std::ranges::count_if(scan_.aggregates, needs_values), kMostDistinct))
       return bad_sql("it may have {} aggregates with DISTINCT, or of strings", kMostDistinct);
     RowPlan::Tally& groups = rows_.tallies.emplace_back();
-    for (const TermId key : scan_.keys) groups.keys.push_back(of_rows(key));
+    for (const TermId key : scan_.keys) {
+      groups.keys.push_back(of_rows(scan_.folds_zeros ? key : TH_TRY(terms_.cell_if_float(key))));
+      stage_.key_types.push_back(terms_.type(key));
+    }
     const auto needs_bytes = [this](TermId key) { return terms_[key].nullable && terms_.type(key).kind != Kind::text; };
     groups.composite = groups.keys.size() > 1 || std::ranges::any_of(scan_.keys, needs_bytes) ||
                        (!groups.keys.empty() && std::ranges::any_of(scan_.aggregates, needs_values));

@@ -23,8 +23,9 @@ struct Scan {
   std::vector<Aggregated> aggregates;
   // Its groups stand for rows: its keys are columns, and `sorts` rests on them.
   bool lists_rows = false;
-  bool is_joined = false;  // On the coordinator.
-  bool may_prune = false;  // See StagePlan, also for the next.
+  bool folds_zeros = false;  // Its keys are those of a GROUP BY. Otherwise floats among them keep the sign of a zero.
+  bool is_joined = false;    // On the coordinator.
+  bool may_prune = false;    // See StagePlan, also for the next.
   bool may_be_windowed = false;
 
   // Hosts may leave out the groups that fail these, or that are not among the first `limit`.

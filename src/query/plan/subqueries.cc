@@ -184,7 +184,10 @@ class Subquery {
     if (!block_.is_limited()) block_.sorts.clear();
     if (!block_.is_grouped && !block_.has_windows && !block_.is_limited()) {
       columns.empty() ? void(block_.limit = 1) : void(block_.is_grouped = true);
-      block_.keys = columns;
+      block_.keys = block_.carried = columns;
+      for (const TermId column : columns) {
+        if (terms_.type(column).is_float()) block_.keys.push_back(TH_TRY(terms_.cell_if_float(column)));
+      }
       const auto is_own = [this](TermId id) { return context_.rests_within(id, only(block_.sources[0].owner)); };
       is_plain_ = block_.sources.size() == 1 && std::ranges::all_of(both(block_.where, columns), is_own);
     }

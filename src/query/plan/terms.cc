@@ -146,6 +146,14 @@ Result<TermId> Terms::retype(TermId id, Type type) {
   return add({.op = Op::multiply, .type = type, .args = {id, TH_TRY(integer(1))}});
 }
 
+Result<TermId> Terms::cell_if_float(TermId id) {
+  return type(id).is_float() ? add({.op = Op::add, .args = {TH_TRY(integer(0)), id}}) : id;
+}
+
+Result<TermId> Terms::with_one_zero(TermId id) {
+  return type(id).is_float() ? arithmetic('+', id, TH_TRY(integer(0))) : id;
+}
+
 Result<TermId> Terms::as_quotient_if_float(TermId id) {
   if (type(id) != kReal) return id;
   return add({.op = Op::to_real, .type = kQuotient, .args = {id}, .low = {1}});

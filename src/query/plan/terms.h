@@ -47,6 +47,9 @@ class Terms {
   Result<TermId> call(Function function, std::vector<TermId> args, std::string_view what, Term rest = {});
   // The same cells, which are neither floats nor texts, as another such type.
   Result<TermId> retype(TermId id, Type type);
+  // These two give any other term than a float as it is. The first tells both zeros apart where it is a key.
+  Result<TermId> cell_if_float(TermId id);
+  Result<TermId> with_one_zero(TermId id);
   // As a quotient, a float can become exact: by the digits that it prints.
   Result<TermId> as_quotient_if_float(TermId id);
 

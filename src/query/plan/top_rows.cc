@@ -21,7 +21,7 @@ Result<std::vector<TermId>> keys_of(Terms& terms, std::span<const SortTerm> sort
     if (nulls_first && terms[term].nullable) keys.push_back(TH_TRY(terms.negate(TH_TRY(terms.is_null(term)))));
     const bool is_text = terms.type(term).kind == Kind::text;
     if (descending && is_text) flipped.push_back(keys.size());
-    keys.push_back(descending && !is_text ? TH_TRY(reversed(terms, term)) : term);
+    keys.push_back(TH_TRY(descending && !is_text ? reversed(terms, term) : terms.with_one_zero(term)));
   }
   return keys;
 }
@@ -30,8 +30,7 @@ Result<std::vector<TermId>> keys_of(Terms& terms, std::span<const SortTerm> sort
 
 // A float's cell sorts as the float does, once its zero has lost its sign.
 Result<TermId> reversed(Terms& terms, TermId id) {
-  if (terms.type(id).is_float())
-    id = TH_TRY(terms.arithmetic('+', TH_TRY(terms.convert(id, {Kind::real}, "ORDER BY")), TH_TRY(terms.integer(0))));
+  if (terms.type(id).is_float()) id = TH_TRY(terms.with_one_zero(TH_TRY(terms.convert(id, {Kind::real}, "ORDER BY"))));
   const TermId minus_one = TH_TRY(terms.integer(-1));
   return terms.add({.op = Op::subtract, .args = {minus_one, id}});
 }

@@ -251,6 +251,7 @@ Result<> groups_as_windows(Context& context, Block& block) {
     replaced[result] = TH_TRY(add_window(context, window, context.terms.type(result), context.terms[result].nullable,
                                          context.bits_of(result)));
   }
+  for (const TermId key : block.keys) replaced[key] = TH_TRY(context.terms.with_one_zero(key));
   Block rows{.sources = block.sources,
              .where = block.where,
              .has_windows = true,

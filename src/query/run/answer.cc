@@ -16,8 +16,10 @@ void append_cell(std::string& out, Int128 value, Type type) {
   const auto narrow = static_cast<std::int64_t>(value);
   if (type.kind == Kind::exact) return append_decimal(out, value, type.scale);
   if (type.kind == Kind::boolean) return append_json(out, {.type = ColumnType::boolean}, narrow);
-  if (type.is_float())
-    return append_json(out, {.type = ColumnType::float64}, std::isfinite(real_of(value)) ? real_of(value) : Value());
+  if (type.is_float()) {
+    const double number = real_of(printable(value, type));
+    return append_json(out, {.type = ColumnType::float64}, std::isfinite(number) ? number : Value());
+  }
   if (type.kind == Kind::interval) {
     append_interval(out += '"', value);
     return void(out += '"');

@@ -107,7 +107,7 @@ void append_array(std::string& out, const Elements& elements) {
 }
 
 void append_as_text(std::string& out, Int128 cell, Type type) {
-  if (type.is_float()) return append_float(out, real_of(cell));
+  if (type.is_float()) return append_float(out, real_of(printable(cell, type)));
   if (type.kind == Kind::date) return append_date(out, static_cast<std::int64_t>(cell));
   if (type.is_time()) return append_date_and_time(out, static_cast<std::int64_t>(cell));
   if (type.kind == Kind::interval) return append_interval(out, cell);

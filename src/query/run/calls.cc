@@ -221,7 +221,7 @@ std::optional<Int128> Call::of_times(const Arguments& args, std::string& out) {
 }
 
 std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) {
-  const Int128 cell = comparable(args[0].cell, first_);
+  const Int128 cell = function_ == to_text ? args[0].cell : comparable(args[0].cell, first_);
   if (function_ == from_text) return read_cell(args[0].text, term_.type);
   if (function_ == whole_quotient) return args[1].cell != 0 ? std::optional(cell / args[1].cell) : std::nullopt;
   if (function_ == hash) return hash_of(args[0], first_, args[1].cell);

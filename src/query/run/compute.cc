@@ -42,7 +42,7 @@ class Batches {
       if (type.kind == Kind::text && cells.flags[at] == 0) {
         TH_TRY(out.append_text(dictionaries_.texts()[static_cast<std::int64_t>(cells.values[at])]));
       } else {
-        out.append(comparable(cells.values[at], type), cells.flags[at]);
+        out.append(cells.values[at], cells.flags[at]);
       }
     }
     return {};

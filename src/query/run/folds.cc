@@ -87,13 +87,13 @@ class Folder {
   Int128 one_of(Fold fold, Pick pick, std::span<const Row> rows) const {
     const auto less = [this](Row a, Row b) { return compare_cells(values_, a, values_, b) < 0; };
     if (fold <= Fold::max)
-      return values_.cells[fold == Fold::min ? std::ranges::min(rows, less) : std::ranges::max(rows, less)];
+      return values_.comparable_at(fold == Fold::min ? std::ranges::min(rows, less) : std::ranges::max(rows, less));
     std::vector<Row> sorted(rows.begin(), rows.end());
     if (!std::ranges::is_sorted(sorted, less)) std::ranges::sort(sorted, less);
     if (fold == Fold::mode) return most_frequent(sorted);
     Int128 rank = pick.rank_among(total(Fold::count, rows).value_or(0));
     const auto found = std::ranges::find_if(sorted, [&](Row row) { return (rank -= weight_of(row)) < 0; });
-    return values_.cells[found != sorted.end() ? *found : sorted.back()];
+    return values_.comparable_at(found != sorted.end() ? *found : sorted.back());
   }
 
   Result<> append_sum(Fold fold, std::span<const Row> rows, ColumnBuilder& out) const {
@@ -120,7 +120,7 @@ class Folder {
       if (run > most) best = row;
       most = std::max(most, run);
     }
-    return values_.cells[best];
+    return values_.comparable_at(best);
   }
 
   const Values& values_;

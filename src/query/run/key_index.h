@@ -28,7 +28,7 @@ struct Key {
   friend State AbslHashValue(State state, const Key& key) {  // NOLINT(readability-identifier-naming)
     for (const Values* const column : key.columns) {
       if (column->flags[key.row] != 0) continue;
-      const Int128 cell = column->cells[key.row];
+      const Int128 cell = column->comparable_at(key.row);
       state = column->type.kind == Kind::text
                   ? State::combine(std::move(state), column->text_at(key.row))
                   : State::combine(std::move(state), static_cast<std::uint64_t>(cell ^ cell >> 64));

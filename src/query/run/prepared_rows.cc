@@ -27,7 +27,7 @@ std::string_view text_at(const CellColumn& cells, Row row) {
 std::int64_t number_at(const CellColumn& cells, abi::ColumnType type, Row row) {
   if (type == abi::ColumnType::int32) return stored_at<std::int32_t>(cells, row);
   if (type == abi::ColumnType::boolean) return stored_at<std::uint8_t>(cells, row);
-  return type == abi::ColumnType::float64 ? ordered(stored_at<double>(cells, row))
+  return type == abi::ColumnType::float64 ? cell_of(stored_at<double>(cells, row))
                                           : stored_at<std::int64_t>(cells, row);
 }
 

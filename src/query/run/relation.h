@@ -11,7 +11,7 @@ namespace th::query {
 using Row = std::uint32_t;
 inline constexpr Row kNoRow = UINT32_MAX;
 
-// One column of a relation. A float is ordered(), and a text is a code of `texts`.
+// One column of a relation. A float is cell_of(), and a text is a code of `texts`.
 struct Values {
   static constexpr std::uint64_t kCellBytes = sizeof(Int128) + 1;
 
@@ -24,6 +24,7 @@ struct Values {
     cells.push_back(flag == 0 ? cell : 0);
     flags.push_back(flag);
   }
+  Int128 comparable_at(Row row) const { return comparable(cells[row], type); }
   std::string_view text_at(Row row) const {
     const EmittedTexts::Dictionary all = texts->from(0);
     const std::uint32_t* const bounds = all.bounds + static_cast<std::uint32_t>(cells[row]);
@@ -33,7 +34,8 @@ struct Values {
 
 // Of two cells without a flag, in columns of one type.
 inline std::strong_ordering compare_cells(const Values& one, Row a, const Values& other, Row b) {
-  return one.type.kind == Kind::text ? one.text_at(a) <=> other.text_at(b) : one.cells[a] <=> other.cells[b];
+  if (one.type.kind == Kind::text) return one.text_at(a) <=> other.text_at(b);
+  return one.comparable_at(a) <=> other.comparable_at(b);
 }
 
 // Also of two nulls.

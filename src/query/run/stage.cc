@@ -85,8 +85,7 @@ class GroupReader {
 
   Result<Relation> read_keys() {
     std::vector<ColumnBuilder> columns;
-    for (const TermId key : keys_)
-      columns.push_back(TH_TRY(ColumnBuilder::make(rows_.terms[key].type, groups_, work_)));
+    for (const Type type : stage_.key_types) columns.push_back(TH_TRY(ColumnBuilder::make(type, groups_, work_)));
     for (Row row = 0; row < listed_ && !keys_.empty(); ++row) {
       TH_TRY(work_.spend(keys_.size()));
       TH_TRY(rows_.tallies[0].composite ? take_composite_key(partial_[0].bytes_key(row), columns)

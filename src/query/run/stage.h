@@ -21,6 +21,7 @@ struct StagePlan {
   RowPlan rows;
   abi::Plan plan;  // What a handler would return. Its arguments are `rows`.
   std::vector<Aggregate> aggregates;
+  std::vector<Type> key_types;   // A float may travel as an integer, its cell, since a key has only one zero.
   bool lists_rows = false;       // Each group stands for rows that are equal.
   bool is_joined = false;        // The coordinator joins its groups to other rows.
   bool is_looked_up = false;     // Remedies::narrows_lookups would make it send less.

@@ -28,7 +28,7 @@ void append_sort_key(std::string& out, const Call::Argument& value, Type type, b
 void append_as_json(std::string& out, const Call::Argument& value, Type type) {
   if (type == kJson) return void(out += value.text);
   std::string text(value.text);
-  if (type.kind != Kind::text) append_as_text(text, comparable(value.cell, type), type);
+  if (type.kind != Kind::text) append_as_text(text, value.cell, type);
   if (type.kind == Kind::time || type.kind == Kind::local_time) std::ranges::replace(text, ' ', 'T');
   if (type.kind == Kind::time) text += "+00:00";
   const bool is_bare =

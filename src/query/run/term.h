@@ -59,16 +59,19 @@ inline std::int64_t ordered(double number) {
   const auto magnitude = std::bit_cast<std::int64_t>(std::fabs(number));
   return number < 0 ? -magnitude : magnitude;
 }
-// Between operations a float keeps the sign of a zero, as a division shows it.
+// A float keeps the sign of a zero wherever it is carried, as a division shows it. Comparisons and hashes pass over the
+// sign. What stands for several values, as a group's key or a minimum does, has lost it, so their order does not count.
 inline constexpr std::int64_t kNegativeZero = INT64_MIN;
 inline std::int64_t cell_of(double number) {
   return number == 0 && std::signbit(number) ? kNegativeZero : ordered(number);
 }
-// From cell_of() to ordered(), for whatever compares, groups or prints a value.
+// From cell_of() to ordered(), for whatever compares or groups a value.
 template <class Number>
 Number comparable(Number cell, Type type) {
   return type.is_float() && cell == kNegativeZero ? 0 : cell;
 }
+// The exact value of a quotient has only one zero.
+inline Int128 printable(Int128 cell, Type type) { return type.kind == Kind::quotient ? comparable(cell, type) : cell; }
 inline double real_of(Int128 value) {
   if (value == kNegativeZero) return -0.0;
   const auto magnitude = std::bit_cast<double>(static_cast<std::uint64_t>(value < 0 ? -value : value));

@@ -76,8 +76,8 @@ struct Operator {
 const Relation* StageResults::find(const StagePlan& stage) const {
   for (const auto& [leaf, relation] : results_) {
     const auto& own = std::get<StagePlan>(leaf->plan);
-    if (&own == &stage || (own.aggregates == stage.aggregates && own.plan.args == stage.plan.args &&
-                           encode(own.plan) == encode(stage.plan)))
+    if (&own == &stage || (own.aggregates == stage.aggregates && own.key_types == stage.key_types &&
+                           own.plan.args == stage.plan.args && encode(own.plan) == encode(stage.plan)))
       return &relation;
   }
   return nullptr;

@@ -29,7 +29,7 @@ class Slider {
     for (; held_.start < frame.start; ++held_.start) leave(held_.start);
     if (fold_ == Fold::min || fold_ == Fold::max) {
       out.flags[row] = best_.empty() ? kNull : 0;
-      out.cells[row] = best_.empty() ? 0 : values_.cells[rows_[best_.front()]];
+      out.cells[row] = best_.empty() ? 0 : values_.comparable_at(rows_[best_.front()]);
       return;
     }
     if (limbs_ && std::exchange(has_moved_, false)) total_ = ordered(abi::RealSum::value(*limbs_));
