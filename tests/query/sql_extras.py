@@ -179,12 +179,13 @@ class Extras(Relations):
         value = self.pick("ratio", "-ratio", "ratio * (score - 50)", "round(ratio / -400)")
         rows = f"select id, account, {value} as y from {table}{self.where()}"
         moved = self.pick("lag(y)", "lead(y, 2)", "first_value(y)")
+        partition, kind = self.pick("account", "y * 1"), self.pick("", "right", "full")
         carried = self.pick(
             f"{rows} order by {self.pick('y * 1', 'y * 1 desc', 'ts desc', 'abs(y)')}, id limit 90",
             f"{rows} union all select tid, owner, null from {tags}",
-            f"select id, account, {moved} over (partition by {self.pick('account', 'y * 1')} order by id) y from ({rows}) r",
+            f"select id, account, {moved} over (partition by {partition} order by id) y from ({rows}) r",
             f"select distinct on (account) * from ({rows}) r order by account, abs(y), id",
-            f"select id, owner account, y from ({rows}) r {self.pick('', 'right', 'full')} join {tags} on tid = id % 99",
+            f"select id, owner account, y from ({rows}) r {kind} join {tags} on tid = id % 99",
         )
         source = f"({self.pick(rows, carried, carried)}) v"
         return self.pick(
