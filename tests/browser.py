@@ -10,6 +10,8 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
+from harness import eventually
+
 FLAGS = [
     "--headless",
     *(["--no-sandbox"] if os.geteuid() == 0 else []),  # Its sandbox does not start as root.
@@ -82,3 +84,16 @@ class Browser:
     def close(self) -> None:
         """Chromium ends when its pipe closes."""
         self._process.communicate()
+
+
+def sign_in(page: Browser, url: str, token: str) -> None:
+    """To the console of the node at that URL."""
+    page.command("Page.navigate", url=url)
+    eventually(lambda: page.text("#sign-in"))
+    page.submit("#sign-in", token)
+    eventually(lambda: page.text("#nodes"))
+
+
+def cells(page: Browser, table: str) -> list[list[str]]:
+    rows = f"[...document.querySelectorAll('{table} tr')]"
+    return page.evaluate(f"{rows}.slice(1).map(row => [...row.cells].map(cell => cell.innerText))")

@@ -13,6 +13,7 @@ from typing import Any
 
 import native_cache
 import pytest
+from browser import Browser
 from harness import ROOT, Cluster
 from object_server import ObjectServer
 from scheduling import Scheduling
@@ -93,6 +94,13 @@ def s3(tmp_path_factory: pytest.TempPathFactory) -> Iterator[ObjectServer]:
         for name, value in server.environment.items():
             patch.setenv(name, value)
         yield server
+
+
+@pytest.fixture
+def page(tmp_path: Path) -> Iterator[Browser]:
+    with contextlib.closing(Browser(tmp_path / "profile")) as browser:
+        yield browser
+        assert not [event for event in browser.events if event["method"] == "Runtime.exceptionThrown"]
 
 
 @pytest.fixture

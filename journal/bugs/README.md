@@ -151,6 +151,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
 - [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
 - [Three figures of the console did not say what they left out](console-hides-what-it-leaves-out.md)
+- [The console misled about stopped followers and dead nodes](console-misleads-about-what-has-stopped.md)
 - [The console showed false figures without a warning](console-shows-false-figures.md)
 - [The console named times that a deleted archive could not restore](console-vouches-for-a-deleted-archive.md)
 - [`row` could not read a constant `Map` at namespace scope](constant-map-traps-in-row.md)

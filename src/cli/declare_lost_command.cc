@@ -74,6 +74,8 @@ void add_declare_lost_command(CLI::App& app) {
   add_client_options(command, arguments->client);
   command.add_option("id", arguments->nodes, "The node, or all the nodes whose disks are gone")->required();
   command.add_flag("--yes", arguments->confirmed, "Confirm it");
+  // Spares the clients new tokens. It is off since the lost disks may have held a revocation, so give it only if none
+  // was made lately: journal/bugs/rescue-revives-a-removed-admin.md.
   command.add_flag("--keep-tokens", arguments->keep_tokens, "End no token, though revocations may be forgotten");
   command.add_option("--secret-file", arguments->secret_file, "The nodes' secret, for when they cannot check tokens");
   on_run(command, [arguments] { return declare_lost(*arguments); });

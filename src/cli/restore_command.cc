@@ -247,6 +247,8 @@ void add_restore_command(CLI::App& app) {
       ->check(CLI::ExistingFile);
   command.add_option("--to", arguments->time, "An RFC 3339 time in the archive; without it, the latest");
   command.add_flag("--check", arguments->check_only, "Only read the backup through, without a cluster");
+  // Spares the clients new tokens. It is off since a token may have been revoked after the restored time, so give it
+  // only if none was: journal/everyday.md.
   command.add_flag("--keep-tokens", arguments->keep_tokens,
                    "Make the backup's tokens work again, even those revoked since");
   command

@@ -3,11 +3,10 @@
 import contextlib
 from pathlib import Path
 
-from browser import Browser
+from browser import Browser, cells, sign_in
 from conftest import StartCluster
 from harness import eventually
 from test_archive import archived
-from test_console import cells, sign_in
 
 
 def test_the_console_shows_the_lag_its_cause_and_the_sources(start_cluster: StartCluster, tmp_path: Path) -> None:

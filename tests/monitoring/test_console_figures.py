@@ -1,23 +1,19 @@
 """The console's figures are true or marked, and it keeps nothing of another call."""
 
-import contextlib
 import json
-from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-from browser import Browser
+from browser import Browser, cells, sign_in
 from conftest import StartCluster
 from harness import Cluster, eventually
-from test_console import cells, make_token, sign_in
+from test_console import make_token
 from traffic import ALL_TIME, Ledger
 
 
-@pytest.fixture
-def page(tmp_path: Path) -> Iterator[Browser]:
-    with contextlib.closing(Browser(tmp_path / "profile")) as browser:
-        yield browser
-        assert not [event for event in browser.events if event["method"] == "Runtime.exceptionThrown"]
+def await_a_poll(page: Browser) -> None:
+    """A poll asks three questions, and begins only when the one before it has been shown."""
+    page.evaluate("{ const real = fetch; window.asked = 0; window.fetch = (...all) => (++asked, real(...all)); }")
+    eventually(lambda: page.evaluate("asked") > 3, "the end of a poll")
 
 
 def test_a_silent_node_is_named_and_its_errors_stay_counted(start_cluster: StartCluster, page: Browser) -> None:
@@ -33,8 +29,12 @@ def test_a_silent_node_is_named_and_its_errors_stay_counted(start_cluster: Start
     cluster.kill(3)
     eventually(lambda: "leave out node 3" in page.text("#left-out"), "the note")
     assert ["risk", "POST /summary", "400"] in [row[:3] for row in cells(page, "#errors")]
+    eventually(lambda: "node 3, whose refusals and errors are counted as last heard" in page.text("#errors"))
+    page.command("Page.reload")
+    eventually(lambda: "node 3, whose refusals and errors are left out" in page.text("#errors"))
     cluster.start(3)
-    eventually(lambda: not page.text("#left-out"), "the note to go")
+    eventually(lambda: page.text("#nodes") and not page.text("#left-out"), "the note to go")
+    eventually(lambda: "No answer" not in page.text("#errors"), "the other note to go")
 
 
 def test_a_node_that_is_out_of_touch_is_not_shown_as_active(start_cluster: StartCluster, page: Browser) -> None:
@@ -147,3 +147,24 @@ def test_the_times_of_a_deleted_archive_are_not_vouched_for(
     assert "unconfirmed" not in page.text("#archive")
     (tmp_path / "archive").rename(tmp_path / "gone")
     eventually(lambda: "unconfirmed" in page.text("#archive"), "the doubt about its times")
+
+
+def test_a_poll_leaves_the_selected_text(cluster: Cluster, page: Browser) -> None:
+    sign_in(page, cluster.url(1), cluster.token)
+    page.evaluate("getSelection().selectAllChildren(document.querySelector('#nodes td:nth-child(6)'))")
+    await_a_poll(page)
+    assert page.evaluate("getSelection().toString()") == cluster.url(1)
+
+
+def test_a_page_whose_node_is_dead_says_so_and_keeps_the_focus(start_cluster: StartCluster, page: Browser) -> None:
+    cluster = start_cluster()
+    sign_in(page, cluster.url(1), cluster.token)
+    eventually(lambda: [row[1].strip() for row in cells(page, "#nodes")] == ["active"] * 3, "three nodes")
+    cluster.kill(1)
+    eventually(lambda: page.count("#error a"), "links to the other nodes")
+    page.evaluate("document.querySelector('#error a').focus()")
+    await_a_poll(page)
+    assert page.evaluate("document.activeElement.matches('#error a')")
+    for form, answer in [("#find-call", "#receipt"), ("#find-sources", "#sources")]:
+        page.submit(form, "any")
+        eventually(lambda answer=answer: page.text(answer) == "any: the node that serves this page does not answer")

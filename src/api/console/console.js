@@ -5,6 +5,7 @@ const WINDOW_MS = 11_000; // Five polls, if they are answered at once.
 const CHART_POINTS = 90;
 const RANKED = 10;
 const ANSWER_WITHIN_MS = 5000; // A node waits two seconds at most for the others.
+const CURRENT_WITHIN_US = 10e6; // A follower that runs and keeps up says so about once a second.
 
 const find = (selector) => document.querySelector(selector);
 const number = (value, digits = 0) => value.toLocaleString("en", { maximumFractionDigits: digits });
@@ -35,6 +36,19 @@ function make(tag, properties, ...children) {
   return element;
 }
 
+// Changes only what differs, so that a poll leaves the keyboard's focus and selected text where they are.
+function patch(element, wanted) {
+  const children = [...wanted.childNodes];
+  while (element.childNodes.length > children.length) element.lastChild.remove();
+  for (const [at, child] of children.entries()) {
+    const old = element.childNodes[at];
+    if (!old) element.append(child);
+    else if (!old.cloneNode().isEqualNode(child.cloneNode())) old.replaceWith(child);
+    else patch(old, child);
+  }
+}
+
+const fill = (selector, ...children) => patch(find(selector), make("div", {}, ...children));
 const faint = (text) => make("p", { className: "faint" }, text);
 
 function table(headings, rows, otherwise = "None") {
@@ -45,8 +59,13 @@ function table(headings, rows, otherwise = "None") {
 
 async function get(path) {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
-  const body = await response.json();
+  let response, body;
+  try {
+    response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+    body = await response.json();
+  } catch {
+    throw new Error("the node that serves this page does not answer");
+  }
   if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
   return { ...body, at: performance.now() };
 }
@@ -79,10 +98,10 @@ function showNodes({ nodes, partitions }) {
     return [node.id, status, node.role, node.zone || "–", release, node.url, led.length, held.length, ledRows, free];
   });
   const headings = ["Node", "State", "Role", "Zone", "Release", "URL", "Leads", "Holds", "Rows led", "Disk free"];
-  find("#nodes").replaceChildren(table(headings, rows));
+  fill("#nodes", table(headings, rows));
 }
 
-const cpu = (load) => `${number(load * 100, 1)}% of a core`;
+const cpu = (load) => `${(load * 100).toLocaleString("en", { maximumSignificantDigits: 3 })}% of a core`;
 const MEASURES = { load: (one) => one.load, size: (one) => one.size_bytes };
 
 // A partition's load is the share of a core that its functions took since the oldest report under the same leader.
@@ -115,12 +134,12 @@ function showMap({ nodes, partitions }) {
     const label = leader === null ? "No leader" : `Node ${leader}`;
     return cells.length ? [make("span", {}, label), make("div", {}, ...cells)] : [];
   });
-  find("#map").replaceChildren(...lines);
+  fill("#map", ...lines);
 }
 
 function showRanks({ nodes, partitions }) {
   if (!isCounted(partitions)) {
-    for (const place of document.querySelectorAll("#ranks div")) place.replaceChildren(faint(NOT_COUNTED));
+    for (const { id } of document.querySelectorAll("#ranks div")) fill(`#${id}`, faint(NOT_COUNTED));
     return;
   }
   const totals = nodes.map(({ id }) => {
@@ -135,14 +154,14 @@ function showRanks({ nodes, partitions }) {
     const largest = highest(byRows, (one) => one.rows && one.size_bytes + 1);
     const sizes = largest.map((one) => [one.id, bytes(one.size_bytes), number(one.rows)]);
     const name = `${noun.toLowerCase()}s`;
-    find(`#busiest-${name}`).replaceChildren(table([noun, "Functions take"], busiest, "No function has just run."));
-    find(`#largest-${name}`).replaceChildren(table([noun, "Size in files", "Rows"], sizes, "There are no rows."));
+    fill(`#busiest-${name}`, table([noun, "Functions take"], busiest, "No function has just run."));
+    fill(`#largest-${name}`, table([noun, "Size in files", "Rows"], sizes, "There are no rows."));
   }
 }
 
 function showStandby({ source, state, lag_us, time, trouble }) {
   const row = [source, trouble || state, duration(lag_us === null ? null : lag_us / 1e6), time ?? "–"];
-  find("#archive").replaceChildren(table(["Standby of", "State", "Lag", "As of"], [row]));
+  fill("#archive", table(["Standby of", "State", "Lag", "As of"], [row]));
 }
 
 function showArchive({ archive, standby }) {
@@ -155,18 +174,28 @@ function showArchive({ archive, standby }) {
     { true: "yes", false: "no" }[encrypted] ?? "–",
   ]);
   const headings = ["Destination", "State", "Lag", "Restores from", "Until", "Encrypted"];
-  find("#archive").replaceChildren(table(headings, rows, "None. `tallyhost archive start` keeps one."));
+  fill("#archive", table(headings, rows, "None. `tallyhost archive start` keeps one."));
+}
+
+// The cluster knows a follower only by its lag, which grows while none runs.
+function followerState({ copying, lag_us }) {
+  if (lag_us <= CURRENT_WITHIN_US) return copying ? "copying" : "current";
+  return copying ? "copying, or stopped" : "behind, or stopped";
 }
 
 function showFollowed({ sources = [], partitions }) {
-  const rows = sources.map((one) => {
-    const state = one.copying ? "copying" : "followed";
-    return [one.table, one.name, state, duration(one.lag_us / 1e6), number(one.rejected)];
-  });
+  const rows = sources.map((one) => [
+    one.table,
+    one.name,
+    followerState(one),
+    duration(one.lag_us / 1e6),
+    number(one.rejected),
+  ]);
   const headings = ["Table", "Source", "State", "Lag", "Rejected"];
   // Each source's record is in one partition.
   const isWhole = partitions.every((one) => one.counted && one.leader !== null);
-  find("#followed").replaceChildren(
+  fill(
+    "#followed",
     ...(rows.length || isWhole ? [table(headings, rows, "No table follows a database or a topic.")] : []),
     ...(isWhole ? [] : [faint("Some partitions do not answer, so further sources and their lag are not known now.")]),
   );
@@ -179,11 +208,11 @@ function showCluster(cluster) {
   const caveat = uncounted ? `, and the rows of ${uncounted} partitions that cannot be counted now` : "";
   const layout = `${partitions.length} partitions × ${replicas}`;
   const summary = `${isCounted(partitions) ? `${rows} rows in ${layout}${caveat}` : layout}, seen from node ${node}`;
-  find("#summary").textContent = summary;
+  fill("#summary", summary);
   const notes = problems.map(({ severity, what, advice }) =>
     make("p", { className: `note ${severity}` }, make("b", {}, what), make("br"), advice),
   );
-  find("#problems").replaceChildren(...(notes.length ? notes : [make("p", { className: "note good" }, "All is well.")]));
+  fill("#problems", ...(notes.length ? notes : [make("p", { className: "note good" }, "All is well.")]));
   addLoads(cluster);
   showNodes(cluster);
   showArchive(cluster);
@@ -199,7 +228,8 @@ function showServices({ services, hidden }) {
   });
   const headings = ["Service", "Version", "Artifact", "Deployed", "By", "Tables"];
   const rights = `This token has no right to call or deploy ${hidden} ${hidden === 1 ? "service" : "services"}.`;
-  find("#services").replaceChildren(
+  fill(
+    "#services",
     ...(rows.length || !hidden ? [table(headings, rows)] : []),
     ...(hidden ? [faint(rights)] : []),
   );
@@ -237,11 +267,16 @@ function rates(nodes) {
   return { routes: [...routes.values()], written, measured };
 }
 
-function showLeftOut({ nodes }, isIncluded) {
-  const ids = nodes.filter(({ id, state }) => state !== "removed" && !isIncluded(id)).map(({ id }) => id);
-  const which = `${ids.length === 1 ? "node" : "nodes"} ${ids.join(", ")}`;
-  find("#left-out").hidden = ids.length === 0;
-  find("#left-out").textContent = `The rates leave out ${which}, and the counts lack the latest calls there.`;
+// Such as "nodes 2, 3", or nothing.
+function nameNodes({ nodes }, isNamed) {
+  const ids = nodes.filter(({ id, state }) => state !== "removed" && isNamed(id)).map(({ id }) => id);
+  return ids.length ? `${ids.length === 1 ? "node" : "nodes"} ${ids.join(", ")}` : "";
+}
+
+function showLeftOut(cluster, isIncluded) {
+  const which = nameNodes(cluster, (id) => !isIncluded(id));
+  find("#left-out").hidden = !which;
+  fill("#left-out", `The rates leave out ${which}.`);
 }
 
 // Interpolates within a bucket, as Prometheus does.
@@ -265,13 +300,13 @@ function chart(name, value, text) {
   picture.setAttribute("viewBox", `0 0 ${Math.max(values.length - 1, 1)} 100`);
   picture.setAttribute("preserveAspectRatio", "none");
   picture.replaceChildren(line);
-  find(`#${name} b`).textContent = text;
+  fill(`#${name} b`, text);
 }
 
 const lastHeard = new Map();
 
 // Counts since each node started, so that they outlast the burst that made them. A silent node keeps its last ones.
-function showErrors({ nodes }) {
+function showErrors({ nodes }, cluster) {
   for (const node of nodes) lastHeard.set(node.id, node);
   const totals = new Map();
   for (const { service, route, errors } of [...lastHeard.values()].flatMap((node) => node.routes)) {
@@ -282,7 +317,14 @@ function showErrors({ nodes }) {
     }
   }
   const rows = [...totals.values()].sort((a, b) => b.count - a.count).map((one) => [...one.cells, number(one.count)]);
-  find("#errors").replaceChildren(table(["Service", "Route", "Status", "Reason", "Calls"], rows));
+  const unheard = nameNodes(cluster, (id) => !lastHeard.has(id));
+  const silent = nameNodes(cluster, (id) => lastHeard.has(id) && !nodes.some((node) => node.id === id));
+  fill(
+    "#errors",
+    table(["Service", "Route", "Status", "Reason", "Calls"], rows),
+    ...(unheard ? [faint(`No answer from ${unheard}, whose refusals and errors are left out.`)] : []),
+    ...(silent ? [faint(`No answer from ${silent}, whose refusals and errors are counted as last heard.`)] : []),
+  );
 }
 
 // Every deployed route has a line, called or not.
@@ -302,17 +344,17 @@ function showRoutes({ services }, called, bounds) {
     ];
   });
   const headings = ["Service", "Route", "Reuses partials", "Answered/s", "Refusals and errors/s", "Median", "99th"];
-  find("#routes").replaceChildren(table(headings, rows));
+  fill("#routes", table(headings, rows));
 }
 
 function showWarmth({ nodes }) {
   const rows = highest(nodes, (node) => node.cold_replicas).map((node) => [node.id, number(node.cold_replicas)]);
   const warm = "Every node that answers has the stored sums of the calls that repeat.";
-  find("#warmth").replaceChildren(table(["Node", "Replicas that lack stored sums"], rows, warm));
+  fill("#warmth", table(["Node", "Replicas that lack stored sums"], rows, warm));
 }
 
 function showActivity(activity, services, cluster) {
-  showErrors(activity);
+  showErrors(activity, cluster);
   showWarmth(activity);
   // A counter that new rights uncover has not grown from zero, so the rates start again.
   const view = JSON.stringify([services.services.map(({ name }) => name), isCounted(cluster.partitions)]);
@@ -335,7 +377,7 @@ function showActivity(activity, services, cluster) {
 // ---- One table's sources, which are read only when asked for
 
 function sourceState({ followed, copy_of, deleting, position, rows }) {
-  if (followed) return followed.copying ? "copying" : "followed";
+  if (followed) return followed.copying ? "copy unfinished" : `current to ${followed.current_to}`;
   if (copy_of) return `copy of ${copy_of}`;
   return deleting ? "deleting" : position === rows ? "loaded" : "unfinished";
 }
@@ -363,7 +405,7 @@ async function showReceipt(id) {
   const place = make("div", {}, faint(`Asking for ${id} …`));
   find("#receipt").replaceChildren(place);
   try {
-    const { artifact, partitions } = await get(`/v1/calls/${encodeURIComponent(id)}/receipt`);
+    const { partitions } = await get(`/v1/calls/${encodeURIComponent(id)}/receipt`);
     const slowest = partitions.sort((a, b) => b.run_us - a.run_us).slice(0, RANKED);
     // Only those who may read the tables are told the rows.
     const counted = partitions.every((one) => "rows" in one);
@@ -374,7 +416,7 @@ async function showReceipt(id) {
     const rounds = distinct("round") > 1 ? ` in ${distinct("round")} rounds` : "";
     place.replaceChildren(
       faint(id),
-      make("p", {}, `Artifact ${artifact.slice(0, 12)} read ${total}${distinct("id")} partitions${rounds}. The slowest:`),
+      make("p", {}, `The call read ${total}${distinct("id")} partitions${rounds}. The slowest:`),
       table(["Partition", "Time", "Rows", "Node", "Epoch", "Index"], rows),
     );
   } catch (error) {
@@ -394,7 +436,7 @@ function showPage(...error) {
   for (const part of ["main", "#summary"]) find(part).hidden = !signedIn || !shown;
   document.body.classList.toggle("stale", error.length > 0);
   find("#error").hidden = error.length === 0;
-  find("#error").replaceChildren(...error);
+  fill("#error", ...error);
 }
 
 // A new page, so that nothing of this token's is left for the next.
@@ -407,8 +449,8 @@ function signOut(message = "") {
 // A rate is of the present, so an old one is not shown.
 function forgetRates() {
   samples.length = 0;
-  for (const name of Object.keys(history)) find(`#${name} b`).textContent = "–";
-  find("#routes").replaceChildren(faint("Not known now."));
+  for (const name of Object.keys(history)) fill(`#${name} b`, "–");
+  fill("#routes", faint("Not known now."));
 }
 
 function showFailure(error) {
