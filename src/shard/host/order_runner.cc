@@ -42,14 +42,7 @@ void OrderRunner::scan(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) 
   if (inherits) setup.dear = setup.warms = true;
   auto on_outcome = [this, flow = setup.job.flow, way, inherits, served = setup.served,
                      done = std::move(done)](OrderRun::Outcome outcome) mutable {
-    // The rows that kept sums stood for are known only for the whole order.
-    double rows = 0;
-    for (const CoveredDetail& detail : outcome.details) rows += static_cast<double>(detail.rows);
-    const double read_share = 1 - static_cast<double>(outcome.cached_rows) / std::max(rows, 1.0);
-    for (CoveredDetail& detail : outcome.details) {
-      detail.served = served;
-      detail.read_rows = static_cast<std::uint64_t>(std::max(read_share, 0.0) * static_cast<double>(detail.rows));
-    }
+    for (CoveredDetail& detail : outcome.details) detail.served = served;
     const bool cut_short = !outcome.disclosure && outcome.disclosure.error().code == Code::deadline;
     if (outcome.dear) dear_costs_[flow] = std::max(outcome.worked, cut_short ? dear_costs_[flow] : 0us);
     // The runs before the one that warms may take the whole deadline. Then no call would learn whether it fits its cap.

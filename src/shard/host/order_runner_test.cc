@@ -55,10 +55,17 @@ void copy_recent_rows(Host& host) {
   limits.block_rows = host.random().one_of<std::uint32_t>({256, 256, 2048});
 }
 
+// Of the rows that matched, those that the function did not get.
+std::uint64_t spared_rows(const OrderRun::Outcome& outcome) {
+  std::uint64_t rows = 0;
+  for (const CoveredDetail& detail : outcome.details) rows += detail.rows - std::min(detail.rows, detail.read_rows);
+  return rows;
+}
+
 // Runs the job until it spares the function some rows, and says whether it came to that.
 bool reaches_reuse(Host& host, const Job& job, int orders = 60) {
   for (int i = 0; i < orders; ++i) {
-    if (host.expect_same_with_runner(job, host.versions()).cached_rows > 0) return true;
+    if (spared_rows(host.expect_same_with_runner(job, host.versions())) > 0) return true;
     host.world().run_for(5ms);
   }
   return false;
@@ -162,7 +169,7 @@ TEST(OrderRunner, GivesWhatAScanGivesWhileRowsChange) {
       }
       recent.push_back(host.versions(absent));
       const OrderRun::Outcome outcome = host.expect_same_with_runner(job, recent.back());
-      const int hit = outcome.cached_rows > 0 ? 1 : 0;
+      const int hit = spared_rows(outcome) > 0 ? 1 : 0;
       route_hits[route] += hit;
       filter_hits[kind] += hit;
       // Beside a copy that lacks a partition, old and new versions could mix.
@@ -231,7 +238,7 @@ TEST(OrderRunner, ReuseFollowsReplacesAndDeletes) {
       const OrderRun::Outcome outcome = host.expect_same_with_runner(job, host.versions());
       ++orders;
       reused += outcome.reused ? 1 : 0;
-      on_partials += outcome.cached_rows > 0 ? 1 : 0;
+      on_partials += spared_rows(outcome) > 0 ? 1 : 0;
     }
   }
   EXPECT_GT(reused, orders / 2);
@@ -248,7 +255,7 @@ TEST(OrderRunner, AHostKeepsItsSumsWhenItGainsOrLosesAPartition) {
   for (const std::optional<std::uint32_t> absent :
        {std::optional<std::uint32_t>(), std::optional(1U), std::optional(0U)}) {
     host.insert(5);
-    EXPECT_GT(host.expect_same_with_runner(job, host.versions(absent)).cached_rows, kSpan / 4);
+    EXPECT_GT(spared_rows(host.expect_same_with_runner(job, host.versions(absent))), kSpan / 4);
   }
 }
 
@@ -291,7 +298,8 @@ TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
       jobs.push_back(Host::job_for(seed % kRoutes, window + random_filter(host, 0)));
     }
     const auto outcomes = host.expect_same_in_a_burst(jobs);
-    mostly_reused += std::ranges::count_if(outcomes, [](const auto& one) { return one.cached_rows > 0; }) > 130 ? 1 : 0;
+    mostly_reused +=
+        std::ranges::count_if(outcomes, [](const auto& one) { return spared_rows(one) > 0; }) > 130 ? 1 : 0;
   }
   EXPECT_GT(mostly_reused, 15);
 }
@@ -331,7 +339,7 @@ TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {
         ASSERT_TRUE(outcome.disclosure) << outcome.disclosure.error().detail;
         ASSERT_TRUE(host.plain_partial(job) == expected) << route;
         EXPECT_TRUE(route == kByRow || !outcome.reused);
-        reused += outcome.cached_rows > 0 ? 1 : 0;
+        reused += spared_rows(outcome) > 0 ? 1 : 0;
       }
     }
   }

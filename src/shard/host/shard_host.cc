@@ -226,14 +226,18 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
     report.partial = broken_assertion("a host ran as many partitions as it reports");
     return;
   }
-  for (const CoveredDetail& detail : outcome.details) report.rows += detail.rows;
+  std::uint64_t read_rows = 0;
+  for (const CoveredDetail& detail : outcome.details) {
+    report.rows += detail.rows;
+    read_rows += detail.read_rows;
+  }
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
   report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
   report.worked_us = static_cast<std::uint32_t>(outcome.worked.count());
   report.queue_us.set(env_.level, static_cast<std::uint32_t>(scheduler_.queueing_delay().count()));
   invocations_.Increment(static_cast<double>(outcome.details.size()));
-  rows_.Increment(static_cast<double>(report.rows - outcome.cached_rows));
+  rows_.Increment(static_cast<double>(read_rows));
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
   if (wants_receipt) report.details = std::move(outcome.details);
   for (CoveredDetail& detail : report.details) detail.host = env_.self;

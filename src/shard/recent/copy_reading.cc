@@ -219,9 +219,8 @@ Result<std::optional<OrderRun::Outcome>> CopyReading::run(const sums::TopLayout*
   TH_ENSURE(matched_rows_ >= 0, "no more rows were subtracted than added");
   const auto matched = static_cast<std::uint64_t>(matched_rows_);
   return OrderRun::Outcome{.disclosure = TH_TRY(disclose()),
-                           .details = moment_.share_out(matched, env_.loop.now() - now_),
+                           .details = moment_.share_out(matched, read_rows_, env_.loop.now() - now_),
                            .dear = setup_.dear,
-                           .cached_rows = matched - std::min(matched, read_rows_),
                            .reused = true};
 }
 

@@ -34,7 +34,7 @@ std::size_t Feed::prefetch(std::span<const Shard> shards, const Targets& targets
 Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std::size_t position) {
   partition_ = targets.partitions[position];
   joined_rows_ = 0;
-  rows_ = 0;
+  rows_ = spared_rows_ = 0;
   if (targets.keys && scanners_.size() == 1) {
     const auto keys = integer_keys(targets, position);
     if (!keys.empty() && scanners_[0].open_located(version, keys)) return {};
@@ -48,6 +48,7 @@ Result<> Feed::open(const PartitionVersion& version, const Targets& targets, std
 bool Feed::join(const PartitionVersion& version, const Targets& targets, std::size_t position,
                 std::uint64_t most_rows) {
   joined_rows_ += std::exchange(rows_, 0);
+  spared_rows_ = 0;
   const auto rows = scanners_[0].open_located(version, integer_keys(targets, position));
   return rows && joined_rows_ + *rows <= most_rows;
 }

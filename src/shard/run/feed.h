@@ -52,8 +52,8 @@ class Feed {
   bool owns(std::variant<std::int64_t, std::string_view> key) const;
   // That have matched since open().
   std::uint64_t rows() const { return rows_; }
-  // That have matched in all partitions, and were not delivered.
-  std::uint64_t spared_rows() const { return spared_rows_; }
+  // Those of them that were delivered.
+  std::uint64_t read_rows() const { return rows_ - spared_rows_; }
 
  private:
   Result<std::uint32_t> next_of_spans(std::span<std::byte> buffer);
@@ -64,7 +64,7 @@ class Feed {
   PartitionId partition_;
   abi::Values keys_;
   std::uint64_t rows_ = 0;
-  std::uint64_t spared_rows_ = 0;
+  std::uint64_t spared_rows_ = 0;  // Among those.
   std::uint64_t joined_rows_ = 0;  // Of the partitions from the last open() up to the current one.
 };
 

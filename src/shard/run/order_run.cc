@@ -118,7 +118,6 @@ class OrderRun::Slice final : RowSource {
     return partial;
   }
 
-  std::uint64_t spared_rows() const { return feed_.spared_rows(); }
   Duration elapsed() const { return run_.env_.loop.now() - began_; }
   std::unique_ptr<Adder> take_adder() { return std::move(adder_); }
 
@@ -169,7 +168,9 @@ class OrderRun::Slice final : RowSource {
 
   void close_shard(bool finished = true) {
     if (!std::exchange(open_, false)) return;
-    run_.details_[shard_] = {setup_.shards[shard_].version->index(), finished ? feed_.rows() : 0};
+    run_.details_[shard_] = {.index = setup_.shards[shard_].version->index(),
+                             .rows = finished ? feed_.rows() : 0,
+                             .read_rows = finished ? feed_.read_rows() : 0};
     ++run_.shards_run_;
     unpriced_.push_back(&run_.details_[shard_]);
   }
@@ -334,7 +335,6 @@ void OrderRun::run_slice() {
     // A scan of seconds whose caller has the time goes on where it takes nothing from cheap calls.
     if (worked_ > env_.limits.call_wait_target && setup_.deadline - env_.loop.now() > env_.limits.default_deadline)
       place = Scheduler::Place::dear_front;
-    spared_rows_ += slice.spared_rows();
     cold_ = cold_ || rows::Block::reads_by_this_thread() != reads_before;
     if (!error_) {
       // At once, so that an order's memory grows with its keys and not with its partitions.
@@ -407,8 +407,8 @@ void OrderRun::finish() {
   const Instant start = env_.loop.now();
   Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start),
                   cold_,      setup_.dear,         setup_.warms};
-  outcome.cached_rows = spared_rows_;
-  outcome.reused = spared_rows_ > 0;
+  outcome.reused =
+      std::ranges::any_of(outcome.details, [](const CoveredDetail& detail) { return detail.read_rows < detail.rows; });
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });
 }
 

@@ -63,10 +63,9 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool dear = false;
     bool warmed = false;  // See Setup::warms.
     // Set by OrderRunner.
-    std::uint64_t cached_rows = 0;  // Of the details' rows, those that the function did not get.
-    bool reused = false;            // Some of it came from a cache, and not from the shards' rows.
-    bool newer = false;             // It may hold later changes than the shards' versions do.
-    Duration parked{};              // For the disk.
+    bool reused = false;  // Some of it came from a cache, and not from the shards' rows.
+    bool newer = false;   // It may hold later changes than the shards' versions do.
+    Duration parked{};    // For the disk.
   };
 
   // Calls `done` on the loop.
@@ -104,7 +103,6 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   std::vector<std::unique_ptr<Adder>> adders_;
   std::optional<Error> error_;
   Duration worked_{};
-  std::uint64_t spared_rows_ = 0;
   bool cold_ = false;
 };
 

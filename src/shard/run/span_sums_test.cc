@@ -106,7 +106,7 @@ class Trial {
     setup.order.targets = {{PartitionId(0)}, keys, {2}};
     const auto outcome =
         world_.await<OrderRun::Outcome>([&](auto done) { OrderRun::start(env_, scheduler_, setup, done); });
-    spared_rows += outcome.cached_rows;
+    spared_rows += outcome.details[0].rows - outcome.details[0].read_rows;
     return {settle({&outcome.disclosure.value(), 1}, job.budget).value().partial, outcome.details[0].rows};
   }
 

@@ -246,7 +246,6 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
                                .run_us = static_cast<std::uint64_t>(tallied.worked.count()),
                                .served = Served::sums,
                                .read_rows = read_rows});
-    outcome.cached_rows += matched - std::min(matched, read_rows);
   }
   Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, ranks(), setup_.counted));
   if (tops_) {

@@ -75,7 +75,7 @@ double Moment::estimate_rows(Range range) const {
   return std::min(std::max(guess_rows(range & dense_), blocks.if_even), blocks.at_most);
 }
 
-std::vector<CoveredDetail> Moment::share_out(std::uint64_t rows, Duration worked) const {
+std::vector<CoveredDetail> Moment::share_out(std::uint64_t rows, std::uint64_t read_rows, Duration worked) const {
   std::vector<CoveredDetail> details;
   details.reserve(members_.size());
   std::uint64_t rows_left = rows;
@@ -85,6 +85,7 @@ std::vector<CoveredDetail> Moment::share_out(std::uint64_t rows, Duration worked
     rows_left -= details.emplace_back(member.index, std::min(rows_left, part(rows)), part(worked.count())).rows;
   }
   details[0].rows += rows_left;
+  details[0].read_rows = read_rows;
   return details;
 }
 

@@ -39,8 +39,9 @@ class Moment {
   // Also by the blocks that overlap the range, which takes time for each block. Over all orders it adds up to a few
   // times the rows at most.
   double estimate_rows(rows::Range range) const;
-  // For work that visits no partition: each gets a part of the rows and the time by its size.
-  std::vector<CoveredDetail> share_out(std::uint64_t rows, Duration worked) const;
+  // For work that visits no partition: each gets a part of the rows and the time by its size. The first
+  // gets all that were read.
+  std::vector<CoveredDetail> share_out(std::uint64_t rows, std::uint64_t read_rows, Duration worked) const;
 
  private:
   struct Overlap {
