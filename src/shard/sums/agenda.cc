@@ -82,7 +82,7 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   for (auto series = made.begin(); const Recipe& recipe : recipes) {
     if (lacked.size() == most) break;
     if (recipe.skips_blocks() && !entry.takes_coarse()) continue;
-    if (entry.level == Level::stretch && recipe.is_large != entry.is_large) continue;
+    if (entry.is_large ? !recipe.makes_large() : entry.level == Level::stretch && recipe.is_large) continue;
     // A top's record would cost more than the rows.
     if (entry.in_memory && recipe.layout != nullptr &&
         entry.block->summary().rows < recipe.layout->cells() / kCellsForARow)
@@ -129,6 +129,9 @@ std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> r
   }
   for (const std::uint64_t family : index.complete) {
     if (!is_wanted(family)) edit().complete.erase(family);
+  }
+  for (const std::uint64_t family : index.large) {
+    if (!is_wanted(family)) edit().large.erase(family);
   }
   return pruned;
 }

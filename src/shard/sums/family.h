@@ -15,7 +15,8 @@ struct Family {
   std::shared_ptr<const Program> program;
   // Newest first, and empty if the function has no tops. The second is kept until all partitions have the first.
   std::vector<std::shared_ptr<const TopLayout>> layouts;
-  bool is_coarse = false;  // See Menu::is_coarse().
+  bool is_coarse = false;   // See Menu::is_coarse().
+  bool wants_large = true;  // Whether large series would pay, if it has too many keys for others. See Demand.
 };
 
 // Names a family's series under one layout, which is null without tops.
@@ -43,6 +44,7 @@ struct Recipe {
   const Digest& function() const { return family->item->key.function; }
   const abi::Stage& stage() const { return family->program->manifest().stages[job().stage]; }
   bool skips_blocks() const { return is_large || family->is_coarse; }
+  bool makes_large() const { return is_large && family->wants_large; }
 
   // For a pass over a block of this many rows.
   Allowance allowance(const Limits& limits, std::uint32_t rows) const {
@@ -54,7 +56,7 @@ struct Recipe {
   std::uint64_t id = 0;
   const Family* family = nullptr;
   const TopLayout* layout = nullptr;
-  bool is_large = false;  // Some stretch has a large series of it, so all get one, and their blocks are not tried.
+  bool is_large = false;  // It is in Index::large.
   bool is_slow = false;   // Its function has taken longer than kLongestQuickPass. Its sums come after all others.
 };
 

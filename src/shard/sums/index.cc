@@ -22,6 +22,7 @@ struct StoredIndex {
   std::vector<std::pair<std::uint64_t, std::uint64_t>> files;  // Numbers and sizes.
   std::vector<StoredNode> nodes;
   std::vector<std::uint64_t> complete;
+  std::vector<std::uint64_t> large;
 };
 
 bool is_plausible(const SeriesPlace& place, const StoredNode& node) {
@@ -71,7 +72,7 @@ absl::btree_map<std::uint64_t, const SumsFile*> Index::files() const {
 }
 
 Bytes Index::encode() const {
-  StoredIndex stored{.complete = {complete.begin(), complete.end()}};
+  StoredIndex stored{.complete = {complete.begin(), complete.end()}, .large = {large.begin(), large.end()}};
   for (const auto& [number, file] : files()) stored.files.emplace_back(number, file->size_bytes());
   for (const Level level : {Level::block, Level::stretch, Level::crown}) {
     for (const auto& [name, node] : at(level)) {
@@ -90,7 +91,8 @@ Result<Index> Index::decode(std::string_view bytes, FileOf file_of) {
   StoredIndex stored = TH_TRY(th::decode<StoredIndex>(bytes));
   absl::btree_map<std::uint64_t, std::shared_ptr<const SumsFile>> files;
   for (const auto& [number, size_bytes] : stored.files) files[number] = file_of(number, size_bytes);
-  Index index{.complete = {stored.complete.begin(), stored.complete.end()}};
+  Index index{.complete = {stored.complete.begin(), stored.complete.end()},
+              .large = {stored.large.begin(), stored.large.end()}};
   for (const StoredNode& own : stored.nodes) {
     const auto fits = [&](const StoredSeries& series) { return is_plausible(series.place, own); };
     if (own.level > Level::crown || !std::ranges::all_of(own.series, fits))

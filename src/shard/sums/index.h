@@ -53,6 +53,7 @@ struct Index {
 
   std::array<Nodes, 3> levels;
   absl::btree_set<std::uint64_t> complete;  // The families that have once been made for all nodes.
+  absl::btree_set<std::uint64_t> large;     // Those that have too many keys for usual series. See LargeSums.
 };
 
 }  // namespace th::sums

@@ -158,7 +158,10 @@ void Keeper::tick() {
   is_idle_ = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_on();
   next_tick_.start(is_idle_ ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
   has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
-  if (!is_composed() || (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) compose();
+  if (!is_composed() || families_->wanted_large != demand_.wanted_large() ||
+      (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) {
+    compose();
+  }
   // An order may have found a file damaged.
   if (!demand_.take_lacked().empty()) {
     for (auto& [name, kept] : kept_) kept.is_due = kept.is_due || leads(name.first);
@@ -169,8 +172,8 @@ void Keeper::tick() {
 
 void Keeper::compose() {
   if (composing_) return;
-  auto families =
-      std::make_shared<Families>(Families::of(*menus_.menu(), *cluster_.catalog(), artifacts_, env_.limits));
+  auto families = std::make_shared<Families>(
+      Families::of(*menus_.menu(), demand_.wanted_large(), *cluster_.catalog(), artifacts_, env_.limits));
   // A step would take the stored sums of the missing families for leftovers.
   if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.sums_patience) return;
   composing_ = true;
@@ -180,6 +183,9 @@ void Keeper::compose() {
                       loop.post([this, families = std::move(families), began] {
                         composing_ = false;
                         composed_at_ = began;
+                        if (families_ && families_->wanted_large != families->wanted_large) {
+                          for (auto& [name, kept] : kept_) kept.is_due = true;
+                        }
                         families_ = families;
                         ahead_.set(shelf_, families);
                         if (std::exchange(is_idle_, false)) next_tick_.start(kBetweenTicks, [this] { tick(); });
@@ -234,11 +240,11 @@ bool Keeper::may_start(Name name, const Kept& kept) const {
 
 Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
   const Families::OfTable* const families = families_of(name.second);
-  if (kept.is_slow && !kept.owes_purge) return Pace::spare;
+  const Pace least = families != nullptr && families->wants_large && leads(name.first) ? Pace::expensive : Pace::spare;
+  if (kept.is_slow && !kept.owes_purge) return least;
   if (leads(name.first) && env_.loop.now() < lacked_until_) return Pace::lacked;
   const bool is_cold = families != nullptr && !kept.is_warm_for(*families);
-  return kept.owes_purge || (is_cold && (leads(name.first) || coming_.contains(name.first))) ? Pace::awaited
-                                                                                             : Pace::spare;
+  return kept.owes_purge || (is_cold && (leads(name.first) || coming_.contains(name.first))) ? Pace::awaited : least;
 }
 
 // A call needs all led partitions, and most windows are recent. So those take turns, each from its newest block back.
@@ -254,8 +260,12 @@ void Keeper::dispatch() {
   bool holds_back = on_workers_ > 0;
   for (const auto& [pace, is_led, waited, name] : ready) {
     if (pace == Pace::spare) {
-      if (!in_spare_time_ && (is_led || !holds_back)) start(name, pace);
+      if (!in_spare_time_ && (is_led || (!holds_back && among_expensive_ == 0))) start(name, pace);
       return;
+    }
+    if (pace == Pace::expensive) {
+      if (!holds_back && among_expensive_ < env_.executor.width(Pool::scan)) start(name, pace);
+      continue;
     }
     holds_back = true;
     if (on_workers_ >= env_.executor.width(Pool::scan)) continue;
@@ -288,8 +298,8 @@ void Keeper::start(Name name, Pace pace) {
     in_spare_time_ = true;
     return spare_.run(std::move(work), std::move(done));
   }
-  ++on_workers_;
-  scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::back,
+  ++(pace == Pace::expensive ? among_expensive_ : on_workers_);
+  scheduler_.submit(kKeeperFlow, {}, pace == Pace::expensive ? Scheduler::Place::dear : Scheduler::Place::back,
                     [&loop = env_.loop, work = std::move(work), done = std::move(done)]() mutable {
                       work();
                       loop.post(std::move(done));
@@ -300,6 +310,8 @@ void Keeper::finish(const Step& step) {
   steps_.Increment();
   if (step.pace == Pace::spare) {
     in_spare_time_ = false;
+  } else if (step.pace == Pace::expensive) {
+    --among_expensive_;
   } else {
     --on_workers_;
     stepped_at_ = env_.loop.now();

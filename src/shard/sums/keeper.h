@@ -51,9 +51,10 @@ class Keeper {
   using Name = Shelf::Name;
 
   enum class Pace : std::uint8_t {
-    spare,    // In the time that calls leave, one step at a time.
-    awaited,  // On any idle worker. Without one it takes a step every now and then.
-    lacked,   // Calls scan for want of it, so it gets a principal's share of the workers.
+    spare,      // In the time that calls leave, one step at a time.
+    expensive,  // It may take long, and spares expensive calls their scans. So it shares their threads.
+    awaited,    // On any idle worker. Without one it takes a step every now and then.
+    lacked,     // Calls scan for want of it, so it gets a principal's share of the workers.
   };
 
   // One table of one replica.
@@ -121,6 +122,7 @@ class Keeper {
   Instant stepped_at_;
   std::uint64_t last_turn_ = 0;
   unsigned on_workers_ = 0;
+  unsigned among_expensive_ = 0;
   bool in_spare_time_ = false;
 
   std::vector<Done<>> purges_;

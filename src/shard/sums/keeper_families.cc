@@ -4,8 +4,9 @@
 
 namespace th::sums {
 
-Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts, const Limits& limits) {
-  Families all{menu.edition()};
+Families Families::of(const Menu& menu, std::set<SumsKey> wanted_large, const Catalog& catalog,
+                      const Artifacts& artifacts, const Limits& limits) {
+  Families all{menu.edition(), std::move(wanted_large)};
   for (const Menu::Item& item : menu.items()) {
     const Job& job = item->job;
     std::shared_ptr<const Program> program = find_program(artifacts, job);
@@ -13,8 +14,11 @@ Families Families::of(const Menu& menu, const Catalog& catalog, const Artifacts&
       all.lacks_artifacts = true;
       all.awaits_loading |= is_live(catalog, job.native) && !artifacts.failure(job.native);
     } else if (!item->has_tops() || menu.watched_by(item->key.function)) {
-      std::vector<Family>& families = all.tables[item->table()].families;
-      families.push_back({item, std::move(program), menu.layouts_of(item->key), menu.is_coarse(item->key, limits)});
+      OfTable& table = all.tables[item->table()];
+      const bool wants_large = all.wanted_large.contains(item->key);
+      table.families.push_back(
+          {item, std::move(program), menu.layouts_of(item->key), menu.is_coarse(item->key, limits), wants_large});
+      table.wants_large |= wants_large;
     }
   }
   return all;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "catalog/catalog.h"
 #include "deploy/artifacts.h"
@@ -14,15 +15,18 @@ struct Families {
   struct OfTable {
     std::vector<Family> families;  // In the menu's order.
     std::uint64_t signature = 0;   // Changes when a family comes or goes, or has other watched keys.
+    bool wants_large = false;      // Some family does.
   };
 
   // On the loop.
-  static Families of(const Menu& menu, const Catalog& catalog, const Artifacts& artifacts, const Limits& limits);
+  static Families of(const Menu& menu, std::set<SumsKey> wanted_large, const Catalog& catalog,
+                     const Artifacts& artifacts, const Limits& limits);
   // Then on a worker, as it runs guests. It leaves out any whose job does not have its key, since the sums are looked
   // up by that alone.
   void verify();
 
   Menu::Edition edition;
+  std::set<SumsKey> wanted_large;
   std::map<TableId, OfTable> tables;
   bool lacks_artifacts = false;  // Some item was left out because its artifact is not loaded.
   bool awaits_loading = false;   // And that artifact is live, and has not failed to load.

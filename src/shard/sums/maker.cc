@@ -28,12 +28,18 @@ std::size_t most_cells(const Limits& limits, const Recipe& recipe) {
   return LargeSums::suits(recipe.stage(), recipe.layout) ? LargeSums::most_usual_cells(limits) : Cells::kMostStored;
 }
 
+bool needs_large(const Recipe& recipe, const Result<std::uint8_t>& added) {
+  return !added && added.error().reason == "keys" && !recipe.is_large &&
+         LargeSums::suits(recipe.stage(), recipe.layout);
+}
+
 // Collects what the series of one node come to.
 class Collector {
  public:
   SeriesWriter& writer() { return writer_; }
 
   void note_slow(const Digest& function) { made_.slow.push_back(function); }
+  void note_large(std::uint64_t family) { made_.large.push_back(family); }
   // After each try to add a series to the writer.
   Result<> note(std::uint64_t family, const Result<std::uint8_t>& step_shift) {
     if (!step_shift && !is_lasting(step_shift.error())) return std::unexpected(step_shift.error());
@@ -203,8 +209,8 @@ Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, std::size_t
       continue;
     }
     const Series* const series = node.series_of(member, recipe.id);
-    if (series == nullptr || !series->file || series->place.is_large)
-      return fail(Code::failed, "no_sums", "a member has no sums");
+    if (series != nullptr && series->place.is_large) return fail(Code::budget, "keys", "the tallies are too large");
+    if (series == nullptr || !series->file) return fail(Code::failed, "no_sums", "a member has no sums");
     TH_TRY(take(*series, {0, series->place.members}, TH_TRY(reader.peaks(*series, buffer))));
   }
   if (recipe.family->is_coarse && recipe.layout != nullptr) {
@@ -267,6 +273,7 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
         made.note_slow(recipe.function());
         break;
       }
+      if (needs_large(recipe, shift)) made.note_large(recipe.id);
       TH_TRY(made.note(recipe.id, shift));
     }
   }
@@ -277,18 +284,17 @@ Result<Made> make_above(const Limits& limits, const Above& node, std::span<const
                         rows::OpenFiles& files) {
   std::set<const SumsFile*> fetched;
   Collector made;
-  bool has_read_rows = false;
   for (const Recipe& recipe : recipes) {
     const Series* const old = replaced_series(node, recipe);
     if (old != nullptr && fetched.insert(old->file.get()).second) old->file->read_ahead();
-    const bool may_be_large = node.layout != nullptr && LargeSums::suits(recipe.stage(), recipe.layout);
-    Result<std::uint8_t> added = fail(Code::budget, "keys", "the tallies are too large");
-    if (!recipe.is_large)
-      added =
-          add_up(node, recipe, may_be_large ? most_cells(limits, recipe) : Cells::kMostStored, files, made.writer());
-    if (may_be_large && !added && is_lasting(added.error())) {
-      if (std::exchange(has_read_rows, true)) continue;
-      added = add_large(limits, node, recipe, made.writer());
+    const bool is_stretch = node.layout != nullptr;
+    const Result<std::uint8_t> added =
+        recipe.is_large
+            ? add_large(limits, node, recipe, made.writer())
+            : add_up(node, recipe, is_stretch ? most_cells(limits, recipe) : Cells::kMostStored, files, made.writer());
+    if (is_stretch && needs_large(recipe, added)) {
+      made.note_large(recipe.id);
+      continue;
     }
     TH_TRY(made.note(recipe.id, added));
   }

@@ -11,7 +11,8 @@ namespace th::sums {
 struct Made {
   Bytes bytes;                                                               // Of a SumsFile.
   std::vector<std::pair<std::uint64_t, std::optional<SeriesPlace>>> places;  // For each family,
-  std::vector<Digest> slow;  // but for some of these functions, which have just proved slow.
+  std::vector<Digest> slow;          // but for some of these functions, which have just proved slow.
+  std::vector<std::uint64_t> large;  // The families that need large series. A stretch has no entry for them.
 };
 
 // From all of a block's rows, dead ones too. The shape is the table's.
@@ -36,7 +37,7 @@ struct Above {
   const rows::Layout* layout = nullptr;  // Of a stretch. It has the blocks.
 };
 
-// It makes one large series at most, as that takes all the stretch's rows. Further such families get no entry.
+// Each recipe that is_large takes a pass over all the rows of the stretch.
 Result<Made> make_above(const Limits& limits, const Above& node, std::span<const Recipe> recipes,
                         rows::OpenFiles& files);
 

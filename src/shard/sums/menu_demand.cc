@@ -14,10 +14,12 @@ constexpr std::uint32_t kOrdersToRepeat = 2;
 constexpr std::uint32_t kWeighOneIn = 16;
 // Sums leave about this part of a block to be read at a window's edges.
 constexpr double kBlocksAtEdges = 1.0 / 32;
+constexpr double kBlocksAtLargeEdges = 2;
 
 }  // namespace
 
-std::uint64_t Demand::worth_of(rows::Range window, std::span<const rows::TableVersion* const> tables) const {
+std::uint64_t Demand::worth_of(rows::Range window, std::span<const rows::TableVersion* const> tables,
+                               double blocks_at_edges) const {
   double spared = 0;
   double stored = 0;
   for (const rows::TableVersion* table : tables) {
@@ -28,7 +30,7 @@ std::uint64_t Demand::worth_of(rows::Range window, std::span<const rows::TableVe
       inside += segment.rows * (static_cast<double>((segment.order & window).spread()) + 1) /
                 (static_cast<double>(segment.order.spread()) + 1);
     }
-    spared += std::max(inside - kBlocksAtEdges * env_.limits.block_rows, 0.0);
+    spared += std::max(inside - blocks_at_edges * env_.limits.block_rows, 0.0);
   }
   return spared > 0 ? static_cast<std::uint64_t>(kWorthOfATable * spared / stored) : 0;
 }
@@ -38,7 +40,7 @@ void Demand::count(const Job& job, const Subject& subject, std::span<const rows:
   const std::lock_guard lock(mutex_);
   const Menu::Item listed = menu_->find(subject.key);
   if (!listed) {
-    const std::uint64_t worth = worth_of(subject.window, tables);
+    const std::uint64_t worth = worth_of(subject.window, tables, kBlocksAtEdges);
     if (worth == 0) return;
     make_room();
     Counted& counted = counts_[subject.key];
@@ -56,11 +58,19 @@ void Demand::count(const Job& job, const Subject& subject, std::span<const rows:
   const bool is_unmet = ranks_more(job, listed->job);
   const bool is_sampled = counted.orders++ % kWeighOneIn == 0;
   if (!is_sampled && !is_unmet) return;
-  const std::uint64_t worth = worth_of(subject.window, tables);
+  const std::uint64_t worth = worth_of(subject.window, tables, kBlocksAtEdges);
   if (is_unmet) count_unmet(counted, job, subject, worth);
   if (!is_sampled) return;
   counted.worth += counted.orders == 1 ? worth : worth * kWeighOneIn;
   if (job.native != listed->job.native && !counted.wanted) counted.wanted = item_for(job, subject);
+}
+
+void Demand::count_large(const Subject& subject, std::span<const rows::TableVersion* const> tables) {
+  const std::uint64_t worth = worth_of(subject.window, tables, kBlocksAtLargeEdges);
+  const std::lock_guard lock(mutex_);
+  std::uint64_t& sum = counts_[subject.key].large_worth;
+  sum = std::min(sum + worth, kWorthOfATable);
+  if (sum == kWorthOfATable) wanted_large_.insert(subject.key);
 }
 
 void Demand::count_unmet(Counted& counted, const Job& job, const Subject& subject, std::uint64_t worth) {
@@ -86,6 +96,7 @@ void Demand::make_room() {
 void Demand::set_menu(std::shared_ptr<const Menu> menu) {
   const std::lock_guard lock(mutex_);
   std::erase_if(counts_, [&](const auto& each) { return !menu_->find(each.first) != !menu->find(each.first); });
+  std::erase_if(wanted_large_, [&](const SumsKey& key) { return !menu->find(key); });
   menu_ = std::move(menu);
 }
 
@@ -102,6 +113,7 @@ std::vector<Use> Demand::take_uses(bool with_listed) {
     }
     if (!halves) continue;
     counted.unmet_worth /= 2;
+    if ((counted.large_worth /= 2) < kWorthWanting) wanted_large_.erase(key);
     counted.next_wish = std::max(counted.next_wish / 2, kWorthWanting);
   }
   return uses;
@@ -112,9 +124,15 @@ std::set<SumsKey> Demand::take_lacked() {
   return std::exchange(lacked_, {});
 }
 
+std::set<SumsKey> Demand::wanted_large() {
+  const std::lock_guard lock(mutex_);
+  return wanted_large_;
+}
+
 void Demand::clear() {
   const std::lock_guard lock(mutex_);
   counts_.clear();
+  wanted_large_.clear();
 }
 
 }  // namespace th::sums

@@ -36,6 +36,10 @@ class Demand {
   // sealed blocks, or to wait.
   void count(const Job& job, const Subject& subject, std::span<const rows::TableVersion* const> tables, bool lacked);
 
+  // For each order that adds up a whole window of a key that has too many keys for usual series. A large series takes a
+  // pass over the table for that key alone, so it is made only once such orders have added up to as much.
+  void count_large(const Subject& subject, std::span<const rows::TableVersion* const> tables);
+
   // The rest is for the loop.
 
   void set_menu(std::shared_ptr<const Menu> menu);
@@ -47,6 +51,8 @@ class Demand {
   std::vector<Use> take_uses(bool with_listed);
   // The keys on the menu whose sums some order has lacked since the last time.
   std::set<SumsKey> take_lacked();
+  // Those whose large series would pay. One leaves after about half an hour without orders.
+  std::set<SumsKey> wanted_large();
   // Forgets every filter's value.
   void clear();
 
@@ -55,11 +61,13 @@ class Demand {
     std::uint32_t orders = 0;
     std::uint64_t worth = 0;        // Of a listed key, since the last report.
     std::uint64_t unmet_worth = 0;  // Of the orders that its item would not serve, or that have none.
+    std::uint64_t large_worth = 0;
     std::uint64_t next_wish = kWorthWanting;
     std::optional<MenuItem> wanted;
   };
 
-  std::uint64_t worth_of(rows::Range window, std::span<const rows::TableVersion* const> tables) const;
+  std::uint64_t worth_of(rows::Range window, std::span<const rows::TableVersion* const> tables,
+                         double blocks_at_edges) const;
   void count_unmet(Counted& counted, const Job& job, const Subject& subject, std::uint64_t worth);
   void make_room();
 
@@ -70,6 +78,7 @@ class Demand {
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   std::map<SumsKey, Counted> counts_;
   std::set<SumsKey> lacked_;
+  std::set<SumsKey> wanted_large_;
   Instant halved_at_ = env_.loop.now();
 };
 

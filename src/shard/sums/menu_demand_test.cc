@@ -35,6 +35,10 @@ class Demanding : public testing::Test {
   }
   void ask(int filter, Range window, bool lacked = true) { ask(subject(filter, window), lacked); }
 
+  void add_up(int filter, Range window) {
+    demand.count_large(subject(filter, window), std::array{&std::as_const(table_)});
+  }
+
   void list(int filter) {
     const auto item = std::make_shared<const MenuItem>(item_for(job, subject(filter, kYear)));
     demand.set_menu(std::make_shared<const Menu>(1, std::vector{item}, std::vector<Menu::Keys>()));
@@ -47,6 +51,20 @@ class Demanding : public testing::Test {
  private:
   rows::TableVersion table_;
 };
+
+TEST_F(Demanding, LargeSeriesAreWantedOnceOrdersHaveAddedUpATableAndUntilTheyStop) {
+  list(1);
+  for (int call = 0; call < 1000; ++call) add_up(1, kDay);
+  add_up(1, kYear);
+  EXPECT_THAT(demand.wanted_large(), IsEmpty());
+  add_up(1, kYear);
+  for (int halving = 0; halving < 3; ++halving) {
+    EXPECT_THAT(demand.wanted_large(), SizeIs(1));
+    world.run_for(kHalfLifeOfWorth);
+    demand.take_uses(true);
+  }
+  EXPECT_THAT(demand.wanted_large(), IsEmpty());
+}
 
 TEST_F(Demanding, ALongWindowIsWantedWhenItIsAskedAgain) {
   ask(1, kYear);

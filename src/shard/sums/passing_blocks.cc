@@ -36,7 +36,8 @@ Result<bool> PassingBlocks::make_next(const Limits& limits, Above& stretch, std:
     const auto file = std::make_shared<const SumsFile>(std::move(made.bytes));
     std::vector<Series>& series = nodes_.at(members[at]).series;
     for (const auto& [family, place] : made.places)
-      series.push_back(place ? Series{family, file, *place} : Series{family});
+      series.push_back(place ? Series{family, file, *place}
+                             : Series{family, nullptr, {.is_large = contains(made.large, family)}});
     std::ranges::sort(series, {}, &Series::family);
     return true;
   }

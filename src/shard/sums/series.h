@@ -42,7 +42,7 @@ struct Series {
 
   std::uint64_t family = 0;
   std::shared_ptr<const SumsFile> file;  // Null if the function failed on these rows, or its tallies are too large.
-  SeriesPlace place;
+  SeriesPlace place;                     // Without a file, `is_large` may say that it is the latter.
 };
 
 // What some rows come to.

@@ -153,21 +153,24 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
 
   Reading reading(env_, setup, subject, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
+  const std::uint64_t family = family_id(subject.key, layout);
+  const bool is_large = std::ranges::any_of(covers, [&](const auto& it) { return it->index->large.contains(family); });
+  if (is_large && !setup.may_run_on && !pending.is_counted) demand_->count_large(subject, tables);
   // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.
   const bool lacks =
-      cost.unmade_rows > env_.limits.block_rows / 16 &&
+      !is_large && cost.unmade_rows > env_.limits.block_rows / 16 &&
       (!menu->is_coarse(subject.key, env_.limits) || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
   count(lacks);
   if (lacks && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
       env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor) {
     return Again::after_the_making;
   }
-  if (reading.is_large() && setup.may_run_on) {
+  // A scan has all the workers, and adds large tallies up faster.
+  const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
+  if (setup.may_run_on && (reading.is_large() || (is_large && cost.scanned_rows > few_rows))) {
     pending.setup.has_large_sums = true;
     return Served::too_costly;
   }
-  // A scan has all the workers, and adds large tallies up faster.
-  const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
   std::optional<OrderRun::Outcome> outcome = TH_TRY(reading.run());

@@ -51,6 +51,9 @@ class SummingHost : public Host {
   void make_coarse(bool is_coarse) {
     for (Family& family : families_) family.is_coarse = is_coarse;
   }
+  void want_large(bool wants) {
+    for (Family& family : families_) family.wants_large = wants;
+  }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took. It stops short of slow functions.
@@ -63,7 +66,7 @@ class SummingHost : public Host {
         const Result<TableSums::Progress> progress = sums->advance(*version->find(kTable), {families_, is_led, purges});
         // The making of a stretch has met a damaged file.
         if (!progress) EXPECT_EQ(progress.error().reason, kDamagedSums);
-        if (progress && (progress->is_done || progress->is_slow)) break;
+        if (progress && (progress->is_done || (progress->is_slow && sums->index()->large.empty()))) break;
       }
     }
     return steps;
@@ -115,6 +118,7 @@ class SummingHost : public Host {
   }
 
   SumRunner& runner() { return runners_.back(); }
+  Demand& demand() { return demand_; }
   Shelf& shelf() { return runners_.back().shelf(); }
   fake::Disk& disk() { return world().host(NodeId(1)).disk(); }
   std::vector<std::string> files() {
@@ -257,6 +261,27 @@ TEST(SumRunner, LargeTalliesAgreeWithAScanThroughEveryChange) {
     }
   }
   EXPECT_GT(probe_counts()["sums.large_read"], 500U);
+}
+
+TEST(SumRunner, LargeSeriesAreMadeOnlyWhileWantedAndNoOrderWaitsForThem) {
+  SummingHost host(1, 256);
+  host.load(6000, 0);
+  const Job job = job_for("/uneven", window(500, 7700));
+  host.list(job);
+  host.want_large(false);
+  const std::uint64_t made = probe_counter("sums.large_made");
+  const int first_steps = host.keep();
+  EXPECT_EQ(probe_counter("sums.large_made"), made);
+  EXPECT_EQ(host.expect_same(job), std::nullopt);
+  EXPECT_TRUE(host.demand().take_lacked().empty());
+  // It remembers that the blocks are not worth a try.
+  host.restart();
+  EXPECT_LT(host.keep(), first_steps);
+  host.want_large(true);
+  host.keep();
+  host.want_large(false);
+  host.keep();
+  EXPECT_LT(host.expect_same(job).value(), 3000U);
 }
 
 TEST(SumRunner, ATopInACompositeOrderIsSummedWhole) {

@@ -15,7 +15,7 @@ constexpr std::size_t kMostCovers = 32;
 
 using Level = Index::Level;
 
-constexpr std::uint32_t kFormat = 2;
+constexpr std::uint32_t kFormat = 3;
 constexpr std::string_view kIndexName = "index";
 constexpr std::string_view kSuffix = ".sums";
 // These take a block some tens of milliseconds.
@@ -148,14 +148,7 @@ std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
   for (Recipe& recipe : recipes) recipe.is_slow = counters_.slow.has(recipe.function());
   std::ranges::sort(recipes, {}, &Recipe::id);
   recipes.erase(std::ranges::unique(recipes, {}, &Recipe::id).begin(), recipes.end());
-  for (Recipe& recipe : recipes) {
-    const auto has_large = [&](const auto& stretch) {
-      const Series* const series = stretch.second->find(recipe.id);
-      return series != nullptr && series->place.is_large;
-    };
-    recipe.is_large =
-        LargeSums::suits(recipe.stage(), recipe.layout) && std::ranges::any_of(known->at(Level::stretch), has_large);
-  }
+  for (Recipe& recipe : recipes) recipe.is_large = known->large.contains(recipe.id);
   return recipes;
 }
 
@@ -171,8 +164,8 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   std::uint64_t state = rows::mix_key(version.layout->blocks_hash,
                                       static_cast<std::int64_t>(2 * counters_.damage + (wish.is_led ? 1 : 0)));
   for (const Recipe& recipe : recipes)
-    state = rows::mix_key(
-        state, static_cast<std::int64_t>(recipe.id + (recipe.skips_blocks() ? 1 : 0) + (recipe.is_slow ? 2 : 0)));
+    state = rows::mix_key(state, static_cast<std::int64_t>(recipe.id + (recipe.skips_blocks() ? 1 : 0) +
+                                                           (recipe.is_slow ? 2 : 0) + (recipe.makes_large() ? 4 : 0)));
   for (const auto& block : delta->removed()) {
     if (Agenda::is_summed(*block, env_.limits.block_rows))
       state = rows::mix_key(state, static_cast<std::int64_t>(block->summary().sum));
@@ -185,7 +178,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   if (is_done_ && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges))) return Progress{true};
   Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
   agenda.resume_at(resumed_at_);
-  if (std::ranges::any_of(recipes, &Recipe::is_large)) agenda.add_large();
+  if (has_quick_) agenda.add_large();
   const Result<Progress> progress = take_step(agenda, recipes, *version.layout, wish);
   if (!progress) start_over();
   is_done_ = progress && progress->is_done;
@@ -228,7 +221,8 @@ Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span
   std::vector<Recipe> due;
   std::ranges::copy_if(recipes, std::back_inserter(due), [&](const Recipe& it) { return has_quick_ || !it.is_slow; });
   const Agenda::Entry* const next = next_entry(agenda, due, wish);
-  if (next == nullptr && due.size() < recipes.size()) {
+  if (next == nullptr && !has_quick_ &&
+      (due.size() < recipes.size() || std::ranges::any_of(due, &Recipe::makes_large))) {
     has_quick_ = true;
     made_entries_ = 0;
     complete(due);
@@ -357,6 +351,7 @@ Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const Recipe> rec
   for (const auto& [family, place] : made.places)
     node.series.push_back(place ? Series{family, file, *place} : Series{family});
   next.put(entry.level, std::move(node));
+  if (!entry.is_apart) next.large.insert(made.large.begin(), made.large.end());
   publish(std::move(next));
   if (entry.block != nullptr) counters_.blocks_made.Increment();
   counters_.making_s.Increment(std::chrono::duration<double>(env_.loop.now() - began).count());

@@ -60,7 +60,7 @@ class TableSums {
     // Every node has its series, and no file holds sums of a block that the version lacks, or of another family.
     // Unless it purges, a large crown or index and the removal of files may be left to a step some seconds later.
     bool is_done = false;
-    bool is_slow = false;  // Only slow functions are left, and the next step may take as long as their cap on CPU.
+    bool is_slow = false;  // Only slow functions and large series are left, so the next step may take long.
   };
 
   // Whether some partition of the node has completed the first of these families, and not the second.
@@ -123,7 +123,7 @@ class TableSums {
   std::uint32_t unsaved_ = 0;     // Changes that the index on the disk lacks.
   std::uint64_t state_ = 0;       // A hash of all that the last step depended on. The next four are for it.
   std::size_t made_entries_ = 0;  // The first of the agenda, which lack nothing.
-  bool has_quick_ = false;        // Then only slow functions lack any, and the last counts for those.
+  bool has_quick_ = false;        // Then only slow functions and large series lack any, and the last counts for those.
   bool is_done_ = false;
   // A long menu gains items all the time, so its making goes round and does not start from the newest stretch again.
   std::uint64_t resumed_at_ = 0;

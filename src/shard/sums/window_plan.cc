@@ -116,8 +116,6 @@ class Planner {
     rows::prefetch(part.outlines.data(), std::span(part.outlines).size_bytes());
     const Series* const series = needs_ == Needs::records ? part.node->usable(family_) : nullptr;
     if (series != nullptr && series->place.is_large) return add_large(part, *series);
-    if (needs_ == Needs::records && series == nullptr && awaits_large(part))
-      plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
     const auto is_inside = [&](const Part::Outline& each) { return each.is_whole && window_.contains(each.orders); };
     const std::span<const Part::Outline> outlines = part.outlines;
     for (std::uint32_t at = 0; at < outlines.size();) {
@@ -154,15 +152,6 @@ class Planner {
     TH_TRY(add(member));
     if (is_summed && member.block != nullptr) plan_.unmade_rows = unmade_rows;
     return {};
-  }
-
-  bool awaits_large(const Part& part) const {
-    const auto has_too_many_keys = [this](const Part& block) {
-      const Series* const tried = block.node != nullptr ? block.node->find(family_) : nullptr;
-      return tried != nullptr && !tried->file;
-    };
-    return part.level == Index::Level::stretch && part.node->find(family_) == nullptr &&
-           std::ranges::any_of(part.members, has_too_many_keys);
   }
 
   // Whether the window seems to have most of their rows.
