@@ -119,7 +119,7 @@ function partitionCell(one, share) {
   const tone = leader === null ? "critical" : lagging.length ? "warning" : leader === preferred ? "good" : "notice";
   const lag = lagging.length ? `, lagging on ${lagging.join(", ")}` : "";
   const figures = rows === null ? "" : `${number(rows)} rows, ${bytes(size_bytes)}, ${cpu(load)}, `;
-  const title = `Partition ${id}: epoch ${epoch}, ${figures}on nodes ${replicas.join(", ")}${lag}`;
+  const title = `Partition ${id}: term ${epoch}, ${figures}on nodes ${replicas.join(", ")}${lag}`;
   const cell = make("i", { className: `cell ${tone}`, title });
   if (leader !== null && !lagging.length) cell.style.opacity = 0.2 + 0.8 * share;
   return cell;
@@ -174,7 +174,7 @@ function showArchive({ archive, standby }) {
     { true: "yes", false: "no" }[encrypted] ?? "–",
   ]);
   const headings = ["Destination", "State", "Lag", "Restores from", "Until", "Encrypted"];
-  fill("#archive", table(headings, rows, "None. `tallyhost archive start` keeps one."));
+  fill("#archive", table(headings, rows, "None. Start one with: tallyhost archive start"));
 }
 
 // The cluster knows a follower only by its lag, which grows while none runs.
@@ -391,7 +391,7 @@ async function showSources(name) {
     const rows = sources.map((one) => [one.name, sourceState(one), number(one.position), number(one.rows)]);
     place.replaceChildren(
       table(["Source", "State", "Position", "Rows"], rows, `Table ${name} has no sources.`),
-      ...(next ? [faint("There may be more. `tallyhost source list` shows all.")] : []),
+      ...(next ? [faint("There may be more. To see all, run: tallyhost source list")] : []),
     );
   } catch (error) {
     place.replaceChildren(make("p", {}, `${name}: ${error.message}`));
@@ -417,7 +417,7 @@ async function showReceipt(id) {
     place.replaceChildren(
       faint(id),
       make("p", {}, `The call read ${total}${distinct("id")} partitions${rounds}. The slowest:`),
-      table(["Partition", "Time", "Rows", "Node", "Epoch", "Index"], rows),
+      table(["Partition", "Time", "Rows", "Node", "Term", "Index"], rows),
     );
   } catch (error) {
     place.replaceChildren(make("p", {}, `${id}: ${error.message}`));
