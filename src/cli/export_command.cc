@@ -85,7 +85,8 @@ Result<> run_export(const ExportOptions& options) {
   }
   const auto [files, rows, size_bytes] = TH_TRY(destination.finish(options.table, options.where));
   fmt::print("{}: {} rows in {} {}, {:.1f} MB ({:.1f} s)\n", options.table, rows, files, files == 1 ? "file" : "files",
-             static_cast<double>(size_bytes) / 1e6, (std::chrono::steady_clock::now() - start) / 1.0s);
+             static_cast<double>(size_bytes) / 1e6,
+             std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());
   return {};
 }
 

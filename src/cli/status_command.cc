@@ -12,6 +12,9 @@
 namespace th {
 namespace {
 
+// Not `span / 1.0s`, which is a long double: fmt 9 prints 0.96 of that type as "1.".
+double seconds_of(Duration span) { return std::chrono::duration<double>(span).count(); }
+
 constexpr Duration kPatience = 5s;
 constexpr Duration kLeaseWait = 1s;  // Only a principal's token shows the counts of rows.
 
@@ -74,21 +77,21 @@ void print(const ClusterView& view) {
   }
   if (const auto& archive = view.archive) {
     fmt::print("\nThe {}archive in {} {}.\n", archive->encrypted ? "encrypted " : "", printable(archive->destination),
-               archive->until.empty()
-                   ? "is not known to have a whole base yet"
-                   : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until), archive->lag / 1.0s));
+               archive->until.empty() ? "is not known to have a whole base yet"
+                                      : fmt::format("reaches to {}, a lag of {:.1f} s", printable(archive->until),
+                                                    seconds_of(archive->lag)));
     if (!archive->from.empty()) fmt::print("Its first time is {}.\n", printable(archive->from));
   }
   if (const auto& standby = view.standby; standby && !standby->source.empty()) {
     fmt::print("\nThis is the standby of {}, and {}.\n", printable(standby->source),
                standby->time.empty() ? "it has no whole state yet"
                                      : fmt::format("its state is of {}, a lag of {:.1f} s", printable(standby->time),
-                                                   standby->lag / 1.0s));
+                                                   seconds_of(standby->lag)));
   }
   if (!view.sources.empty()) fmt::print("\n");
   for (const FeedReport& feed : view.sources) {
     fmt::print("Table {} {} {}, with a lag of {:.1f} s{}.\n", printable(feed.table),
-               feed.copying ? "is copying" : "follows", printable(feed.source), Duration(feed.lag_us) / 1.0s,
+               feed.copying ? "is copying" : "follows", printable(feed.source), seconds_of(Duration(feed.lag_us)),
                feed.rejected > 0 ? fmt::format("; rejects: {}", feed.rejected) : "");
   }
   print_guarded(view.guarded_tables);
