@@ -70,11 +70,15 @@ def test_a_repeated_top_fits_a_small_store_of_kept_tallies(start_cluster: StartC
     limits = {"block_rows": 4096, "kept_tally_bytes": "2MiB"}
     cluster = payments.serve(start_cluster(nodes=1, replicas=1, partitions=2, limits=limits), wasm, rows)
     window = {"from": 0, "to": 100_000}
-    for _ in range(10):
+
+    def is_from_sums() -> bool:
         [winner, *_] = cluster.request(
             "POST", "/services/payments/top-card-with-accounts", window, headers=PATIENT
         ).ok()
         assert winner["card"] == 0
+        return cluster.metric("sums_orders_total", 1) >= 10
+
+    eventually(is_from_sums, "ten answers from sums")
 
 
 def test_a_call_that_never_started_has_not_expired(start_cluster: StartCluster, wasm: Path) -> None:

@@ -104,7 +104,8 @@ def test_a_call_can_be_explained(cluster):
     assert json.loads(lines.splitlines()[0])["count"] == 100
     for expected in (r"^scan +[\d.]+", r"^slowest +[\d.]+ +partition \d+", "over 12 partitions"):
         assert re.search(expected, lines, re.MULTILINE)
-    served = re.findall(r"^ *(\d+) +(\d+) +(\d+) +(?:from stored sums|no reuse, as )", lines, re.MULTILINE)
+    causes = "from stored sums|no reuse, as such calls have no stored sums yet"
+    served = re.findall(rf"^ *(\d+) +(\d+) +(\d+) +(?:{causes})", lines, re.MULTILINE)
     assert [sum(map(int, column)) for column in zip(*served, strict=True)] == [12, 100, 100]
     assert "over 12 partitions" in cluster.cli("receipt", re.search(r"^Call (\S+)", lines, re.MULTILINE)[1]).stdout
     refused = cluster.cli("call", "risk/summary", '{"form": 1}', check=False)

@@ -211,6 +211,27 @@ TEST(OrderRunner, GivesWhatAScanGivesAtTheEndsOfTheRangeAndWhileAColumnIsAdded) 
   EXPECT_GT(hits, 300);
 }
 
+TEST(OrderRunner, GivesWhatAScanGivesForTiesAndExtremes) {
+  constexpr std::array<std::uint32_t, 4> kTested{0, 1, 2, kMixed};
+  int reused = 0;
+  for (std::uint64_t seed = 0; seed < seeds_or(kTested.size() * kTiedSizes.size()) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Host host(seed);
+    copy_recent_rows(host);
+    const std::int64_t size = kTiedSizes[seed / kTested.size() % kTiedSizes.size()];
+    const double losses = host.random().one_of({0.0, 0.1, 0.5, 1.0});
+    host.insert_ties(kSpan, size, losses);
+    for (int step = 0; step < 40; ++step) {
+      host.insert_ties(host.below(20), size, losses);
+      if (host.random().chance(0.3)) host.erase(host.clock() - 1 - host.below(kSpan));
+      host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
+      const Job job = Host::job_for(kTested[seed % kTested.size()], random_window(host));
+      reused += host.expect_same_with_runner(job, host.versions()).cached_rows > 0 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(reused, 100);
+}
+
 // Rows share orders, change twice between two orders, go before any order has seen them, and come back.
 TEST(OrderRunner, ReuseFollowsReplacesAndDeletes) {
   int orders = 0;
@@ -318,6 +339,19 @@ TEST(OrderRunner, TheCapsAreThoseOfEachPartition) {
   job.budget.keys = 200;
   EXPECT_FALSE(reaches_reuse(host, job, 10));
   EXPECT_FALSE(host.expect_same_with_runner(job, host.versions()).disclosure);
+}
+
+TEST(OrderRunner, ACallThatAScanKeepsWithinItsCapOnKeysSucceeds) {
+  for (const bool has_sums : {false, true}) {
+    Host host(1);
+    copy_recent_rows(host);
+    host.make_cold();
+    Job job = Host::job_for(1, R"("k":5)");
+    if (has_sums) host.keep_sums(job);
+    ASSERT_TRUE(reaches_reuse(host, job));
+    job.budget.keys = 20;
+    for (int i = 0; i < 5; ++i) EXPECT_TRUE(host.expect_same_with_runner(job, host.versions()).disclosure);
+  }
 }
 
 TEST(OrderRunner, EveryShapeGivesTheSameBytesAndOnlyRowIsReused) {

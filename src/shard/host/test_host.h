@@ -21,6 +21,7 @@ using Versions = std::vector<std::shared_ptr<const PartitionVersion>>;
 inline constexpr TableId kTable{1};
 inline constexpr std::uint32_t kPartitions = 3;
 inline constexpr std::int64_t kSpan = 2000;  // Of the order column: about a window, and how late a row may be.
+inline constexpr std::array<std::int64_t, 6> kTiedSizes{0, 1, 1L << 38, 1L << 49, 1L << 52, INT64_MAX - 1};
 
 inline const Schema& schema() {
   using enum ColumnType;
@@ -89,6 +90,15 @@ class Host {
   void insert_with(std::int64_t order, std::int64_t amount) {
     accounts_.push_back(below(900));
     put(clock() - 1, order, amount);
+  }
+
+  // Most amounts tie, just above `size` or below its negative.
+  void insert_ties(std::int64_t rows, std::int64_t size, double losses) {
+    for (; rows > 0; --rows) {
+      const std::int64_t amount = (random().chance(0.2) ? 0 : size) + below(2);
+      insert_with(clock() - (random().chance(0.05) ? below(kSpan) : 0),
+                  random().chance(losses) ? -amount - below(2) : amount);
+    }
   }
 
   void insert_for(std::int64_t account, std::int64_t amount) {

@@ -124,6 +124,17 @@ TEST_F(Demanding, AListedKeyIsReportedWithoutItsFiltersUnlessItsItemFallsShort) 
   EXPECT_EQ(longer[0].wanted.value().job.ranks, job.ranks);
 }
 
+TEST_F(Demanding, AFilterWithAVeryLongListIsNotWanted) {
+  for (const int length : {10, 50'000}) {
+    job.inputs[0].filters = {{ColumnId(1), abi::Compare::in, std::vector<std::int64_t>(length, INT64_MAX)}};
+    Subject listing = subject(length, kYear);
+    listing.filters = job.inputs[0].filters;
+    ask(listing);
+    ask(listing);
+    EXPECT_THAT(demand.take_uses(true), SizeIs(length == 10 ? 1 : 0));
+  }
+}
+
 TEST_F(Demanding, APurgeForgetsWhatWasWanted) {
   ask(1, kYear);
   ask(1, kYear);

@@ -237,6 +237,29 @@ TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
     EXPECT_GT(probe_counts()[probe], 20U) << probe;
 }
 
+TEST(SumRunner, WatchedTopsAgreeWithAScanForTiesAndExtremes) {
+  int summed = 0;
+  for (std::uint64_t seed = 0; seed < 2 * kTiedSizes.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
+    const std::int64_t size = kTiedSizes[seed / 2];
+    const double losses = host.random().one_of({0.0, 0.1, 0.5, 1.0});
+    const char* const route = seed % 2 == 0 ? "/sums" : host.random().one_of({"/totals", "/mixed", "/by-row"});
+    host.insert_ties(kSpan, size, losses);
+    host.merge_blocks();
+    host.watch_tops();
+    host.list(job_for(route, ""));
+    for (int round = 0; round < 10; ++round) {
+      host.keep();
+      host.insert_ties(host.below(100), size, losses);
+      host.erase(host.below(host.clock()));
+      const std::int64_t from = host.below(host.clock());
+      summed += host.expect_same(job_for(route, window(from, from + host.below(2 * kSpan)))) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(summed, 80);
+}
+
 // Without watched keys, the tops are large tallies too.
 TEST(SumRunner, LargeTalliesAgreeWithAScanThroughEveryChange) {
   constexpr std::array kLarge{"/sums", "/mixed", "/spellings", "/names", "/uneven", "/labels"};
