@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <set>
 
 namespace th {
 namespace {
@@ -56,6 +57,12 @@ void Paths::follow(const Catalog& catalog) {
     host.absent = catalog.find(host.id)->state == NodeState::absent;
     present_ += host.absent ? 0 : 1;
   }
+  std::set<NodeId> coordinators;
+  for (std::uint32_t group = 0; group < catalog.placement.size(); ++group) {
+    if (kind_of(GroupId(group)) == GroupKind::results && !catalog.placement[group].empty())
+      coordinators.insert(catalog.placement[group].front());
+  }
+  coordinators_ = std::ssize(coordinators);
 }
 
 void Paths::cut_cells(std::vector<NodeId> members) {
@@ -123,6 +130,15 @@ std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t
   for (Cell& cell : cells_) {
     const NodeId relay = relay_of(cell, now);
     if (relay) stops.emplace_back(relay, std::span(members_).subspan(cell.begin, cell.end - cell.begin));
+  }
+  return stops;
+}
+
+std::vector<NodeId> Paths::direct_tour(std::int64_t reached) const {
+  std::vector<NodeId> stops;
+  if (3 * reached < 2 * present_) return stops;
+  for (const Host& host : std::span(hosts_).first(members_.size())) {
+    if (!host.absent) stops.push_back(host.id);
   }
   return stops;
 }

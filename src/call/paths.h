@@ -51,6 +51,11 @@ class Paths {
   // If a wave that reaches this many hosts may as well visit all: each cell's relay, and its members.
   std::vector<std::pair<NodeId, std::span<const NodeId>>> tour(std::int64_t reached, Instant now);
 
+  // The same for a wave without relays: every host that is not absent.
+  std::vector<NodeId> direct_tour(std::int64_t reached) const;
+  // The nodes that are meant to send waves.
+  std::int64_t coordinators() const { return coordinators_; }
+
   // Turns end only here, so that a wave has one relay in each cell.
   void on_wave_sent() { ++turn_; }
   // The node was silent, or its connection broke.
@@ -87,6 +92,7 @@ class Paths {
   const std::uint64_t seed_;
   std::vector<NodeId> members_;
   std::int64_t present_ = 0;  // Members that are not absent.
+  std::int64_t coordinators_ = 1;
   std::vector<Cell> cells_;
   std::vector<Host> hosts_;  // By rank: the members, then strangers.
   absl::flat_hash_map<NodeId, std::uint32_t> ranks_;

@@ -92,6 +92,7 @@ class Scatter final : Waves::Asker {
   void on_report(std::uint32_t tag, Report report) override;
   void on_lost(std::uint32_t tag) override;
   std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].led_partitions(); }
+  bool takes_witnesses() const override { return retries_ == 0; }
   bool has_moved(std::uint32_t tag) const override;
 
   Env& env_;

@@ -19,6 +19,12 @@ constexpr int kMostGaps = 16;
 // asks for one relay does not wait for the last, and the next goes to another relay. journal/relay-turns.md has
 // figures.
 constexpr std::size_t kAsksInRelayTurn = 24;
+// A wave is wide from this gap on, which by default is from 64 hosts. Its call waits tens of milliseconds for the last
+// of them anyway, so it saves messages in place of time: journal/messages-on-a-host.md.
+constexpr Duration kWideGap = 10ms;
+// All coordinators together then send a host one wave in this time, as far as kLongestSharedGap allows.
+constexpr Duration kHostGap = 10ms;
+constexpr Duration kLongestSharedGap = 80ms;
 
 }  // namespace
 
@@ -26,6 +32,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
     : env_(env),
       bus_(bus),
       router_(cluster.router()),
+      proposer_(cluster.proposer()),
       paths_(env.limits, env.self, env.loop.random()),
       witnesses_(env, [this](Report report, bool passed) { on_witnessed(std::move(report), passed); }),
       last_id_(env.loop.random() >> 1),
@@ -171,6 +178,21 @@ void Waves::add_poll(std::int64_t reached) {
   }
 }
 
+void Waves::add_direct_poll(std::int64_t reached) {
+  const std::vector<NodeId> hosts = paths_.direct_tour(reached);
+  if (hosts.empty()) return;
+  const Witnesses::Opened opened = witnesses_.open_poll();
+  for (const NodeId node : outgoing_) {
+    for (Order& order : hosts_[node].outbox.orders) {
+      const auto ask = asks_.find(order.id);
+      if (!order.legs.empty() || ask == asks_.end() || !ask->second.asker->takes_witnesses()) continue;
+      order.witnessed = true;
+      ask->second.poll = opened;
+    }
+  }
+  for (const NodeId host : hosts) poll(host, {env_.self, opened.id});
+}
+
 void Waves::send_wave() {
   std::int64_t reached = 0;
   std::int64_t relayed = 0;
@@ -178,17 +200,22 @@ void Waves::send_wave() {
     reached += std::max<std::int64_t>(hosts_[node].legs, 1);
     relayed += hosts_[node].legs;
   }
+  const auto own_gap = std::chrono::duration_cast<Duration>(env_.limits.wave_gap * std::sqrt(reached));
+  const bool is_wide = own_gap >= kWideGap;
   if (relayed > 0) add_poll(relayed);
+  if (is_wide && 2 * relayed < reached) add_direct_poll(reached);
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
   for (const auto& departure : departures_) {
     if (const auto when = departure.lock()) *when = now;
   }
   departures_.clear();
-  const auto gap = std::chrono::duration_cast<Duration>(env_.limits.wave_gap * std::sqrt(reached));
+  const Duration gap =
+      is_wide ? std::max(own_gap, std::min(kHostGap * paths_.coordinators(), kLongestSharedGap)) : own_gap;
   const Duration longest_gap = std::clamp(env_.limits.doubt_host_after, gap, kMostGaps * gap);
   // A reply may be held twice on its way, so a longer hold than this would feed on itself.
   const Duration hold = std::max(gap, std::min(now - in_flight_.sent, longest_gap) / 4);
+  if (is_wide && busy_ && 2 * relayed < reached) proposer_.follow_waves(longest_gap);
   in_flight_ = {in_flight_.last, last_id_, 0, now, now + gap, now + longest_gap};
   // A host that is asked directly must speak up before it is doubted.
   hold_ = std::max(relayed > 0 ? hold : std::min(hold, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));

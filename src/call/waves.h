@@ -37,6 +37,8 @@ class Waves {
     virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
     // Whether a partition of an ask to or by a relay has a new leader. A silent node is then given up sooner.
     virtual bool has_moved(std::uint32_t /*tag*/) const { return false; }
+    // Whether its direct orders may do without a round, if their wave gets a poll.
+    virtual bool takes_witnesses() const { return false; }
     // At each look, while the node of such an ask is silent.
     virtual void on_silence(std::uint32_t /*tag*/) {}
     // No reply will be passed on.
@@ -51,7 +53,8 @@ class Waves {
   void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 
   // These set the id. The asker hears once, unless it cancels, which it must do before it is destroyed.
-  // An order with legs stays `witnessed` only if its wave gets a poll, and its report then waits for the witnesses.
+  // An order with legs stays `witnessed` only if its wave gets a poll, and one without becomes so if its asker takes
+  // witnesses. Its report then waits for them.
   AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   // Has `when` set as the next wave leaves, unless it is gone by then.
@@ -114,6 +117,7 @@ class Waves {
   void schedule_wave();
   void note_closed(AskId id, Host& host);
   void add_poll(std::int64_t reached);
+  void add_direct_poll(std::int64_t reached);
   void send_wave();
   void send_old_releases();
   void on_report(NodeId from, Report report);
@@ -127,6 +131,7 @@ class Waves {
   Env& env_;
   Bus& bus_;
   Router& router_;
+  Proposer& proposer_;
   Paths paths_;
   Witnesses witnesses_;
   Fn<void(Testimony)> testimony_listener_;

@@ -28,6 +28,7 @@ void Witnesses::take(const Testimony& testimony) {
   if (!terms) return;
   for (KnownTerms::Entry& entry : terms->entries) {
     Slot& slot = slot_of(entry.partition);
+    const Reign before = slot.latest;
     const bool leads = !entry.voters.empty();
     if (leads && std::pair(entry.term, testimony.poll) > std::pair(slot.latest.term, slot.led)) {
       if (entry.term != slot.latest.term) slot.former = std::exchange(slot.latest, {entry.term});
@@ -37,13 +38,19 @@ void Witnesses::take(const Testimony& testimony) {
     }
     note(slot, {terms->witness, entry.term, testimony.poll, entry.leader});
     count(slot);
+    if (slot.latest.term != before.term || slot.latest.confirmed != before.confirmed) make_due(slot);
   }
+}
+
+void Witnesses::make_due(Slot& slot) {
+  std::ranges::move(slot.held, std::back_inserter(due_));
+  slot.held.clear();
 }
 
 void Witnesses::hold(Report report, Opened poll) {
   const Instant overdue_at =
       std::min(env_.loop.now() + env_.limits.fence_patience, poll.at + env_.limits.give_up_host_after);
-  held_.push_back({std::move(report), poll.id, overdue_at});
+  due_.push_back({std::move(report), poll.id, overdue_at});
 }
 
 void Witnesses::note(Slot& slot, Word word) {
@@ -81,20 +88,25 @@ std::optional<bool> Witnesses::judge(Held& held, Instant now) {
 
 void Witnesses::review() {
   const Instant now = env_.loop.now();
-  for (auto held = held_.begin(); held != held_.end();) {
-    const std::optional<bool> passed = judge(*held, now);
-    if (!passed) {
-      ++held;
-      continue;
+  if (now >= first_overdue_at_) {
+    first_overdue_at_ = Instant::max();
+    for (Slot& slot : slots_) make_due(slot);
+  }
+  while (!due_.empty()) {
+    for (Held& held : std::exchange(due_, {})) {
+      const std::optional<bool> passed = judge(held, now);
+      if (!passed) {
+        first_overdue_at_ = std::min(first_overdue_at_, held.overdue_at);
+        slot_of(held.report.covered[held.passed].partition).held.push_back(std::move(held));
+        continue;
+      }
+      if (*passed) {
+        TH_PROBE("witnesses.passed");
+      } else {
+        TH_PROBE("witnesses.failed");
+      }
+      release_(std::move(held.report), *passed);
     }
-    if (*passed) {
-      TH_PROBE("witnesses.passed");
-    } else {
-      TH_PROBE("witnesses.failed");
-    }
-    Report report = std::move(held->report);
-    held = held_.erase(held);
-    release_(std::move(report), *passed);
   }
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <vector>
 
 #include "shard/run/protocol.h"
@@ -44,6 +43,12 @@ class Witnesses {
     Term term;
     PollId confirmed;  // The latest poll that showed the term to be current.
   };
+  struct Held {
+    Report report;
+    PollId poll;
+    Instant overdue_at;
+    std::size_t passed = 0;  // Of its covered partitions.
+  };
   struct Slot {
     Reign latest;  // In which a node said that it leads.
     Reign former;  // For reports that were slower than a hand-over.
@@ -51,15 +56,11 @@ class Witnesses {
     Incarnation leader;
     std::vector<Member> voters;
     std::vector<Word> words;  // The latest of each witness.
-  };
-  struct Held {
-    Report report;
-    PollId poll;
-    Instant overdue_at;
-    std::size_t passed = 0;  // Of its covered partitions.
+    std::vector<Held> held;   // This is the first of their partitions that has not passed.
   };
 
   Slot& slot_of(PartitionId partition);
+  void make_due(Slot& slot);
   static void note(Slot& slot, Word word);
   static void count(Slot& slot);
   std::optional<bool> judge(Held& held, Instant now);
@@ -69,7 +70,8 @@ class Witnesses {
   const PollId first_poll_;  // Random, so that testimony for an earlier run of this node counts for nothing.
   PollId last_poll_ = first_poll_;
   std::vector<Slot> slots_;
-  std::list<Held> held_;
+  std::vector<Held> due_;                      // To be judged: they are new, or there is news of their slots.
+  Instant first_overdue_at_ = Instant::max();  // No later than that of any report in a slot.
 };
 
 }  // namespace th

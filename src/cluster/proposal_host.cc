@@ -11,44 +11,60 @@ ProposalHost::ProposalHost(Context context, const Governor& governor)
 }
 
 void ProposalHost::on_propose(Way from, const Propose& message) {
+  const Duration ride(from.via ? 0 : *message.ride_us);
   for (const Propose::Entry& entry : message.entries) {
-    if (running_.contains({from.to, entry.id})) continue;
-    if (message.run != run_ || entry.deadline_us < now().us) {
-      answer(from, {entry.id, fail(Code::deadline, "late", "the proposal may be past its deadline")});
-      continue;
+    if (!running_.emplace(from.to, entry.id).second) continue;
+    // A deadline on the clock of another run tells nothing.
+    const std::int64_t deadline_us = message.run == run_ ? entry.deadline_us : INT64_MIN;
+    Arrival arrival{from, entry.id, entry.group, Bytes(entry.command), entry.from_reserve, deadline_us, ride};
+    if (ride == 0us) {
+      propose(std::move(arrival));
+    } else {
+      context_.replicas.at_next_heartbeat(
+          [this, arrival = std::move(arrival)]() mutable { propose(std::move(arrival)); });
     }
-    if (entry.group == kCatalogGroup && governor_.may_lack_changes()) {
-      answer(from, {entry.id, fail(Code::unavailable, "catalog_busy", "the catalog has yet to hear from the nodes"),
-                    context_.replicas.hint(entry.group)});
-      continue;
-    }
-    running_.emplace(from.to, entry.id);
-    context_.replicas.propose(
-        entry.group, Bytes(entry.command),
-        [this, from, id = entry.id, group = entry.group](Result<Bytes> outcome) {
-          running_.erase({from.to, id});
-          const LeaderHint hint = outcome ? LeaderHint{} : context_.replicas.hint(group);
-          answer(from, {id, std::move(outcome), hint});
-        },
-        entry.from_reserve, Instant(Duration(entry.deadline_us)));
   }
   for (const std::uint64_t id : message.overdue) {
     if (running_.contains({from.to, id})) continue;
     TH_PROBE("proposer.lost_message");
-    answer(from, {id, fail(Code::unavailable, "lost", "the proposal or its outcome was lost")});
+    conclude(from, {id, fail(Code::unavailable, "lost", "the proposal or its outcome was lost")});
   }
 }
 
-Proposed& ProposalHost::answers_to(Way to) {
+void ProposalHost::propose(Arrival arrival) {
+  auto& [from, id, group, command, from_reserve, deadline_us, ride] = arrival;
+  if (deadline_us < now().us)
+    return conclude(from, {id, fail(Code::deadline, "late", "the proposal may be past its deadline")});
+  if (group == kCatalogGroup && governor_.may_lack_changes()) {
+    return conclude(from, {id, fail(Code::unavailable, "catalog_busy", "the catalog has yet to hear from the nodes"),
+                           context_.replicas.hint(group)});
+  }
+  context_.replicas.propose(
+      group, std::move(command),
+      [this, from, id, group, ride](Result<Bytes> outcome) {
+        if (outcome) return conclude(from, {id, std::move(outcome)}, ride);
+        conclude(from, {id, std::move(outcome), context_.replicas.hint(group)});
+      },
+      from_reserve, Instant(Duration(deadline_us)));
+}
+
+void ProposalHost::conclude(Way to, Proposed::Entry entry, Duration ride) {
+  running_.erase({to.to, entry.id});
+  answers_to(to, ride).entries.push_back(std::move(entry));
+}
+
+Proposed& ProposalHost::answers_to(Way to, Duration ride) {
   if (answers_.empty()) {
     context_.env.loop.at_end_of_turn([this] {
-      for (auto& [way, proposed] : std::exchange(answers_, {})) {
+      for (auto& [route, proposed] : std::exchange(answers_, {})) {
+        const auto& [way, patience] = route;
         proposed.now = now();
-        detour::send(context_.bus, way, proposed);
+        patience == 0us ? detour::send(context_.bus, way, proposed)
+                        : context_.bus.send_along(way.to, proposed, patience);
       }
     });
   }
-  return answers_[to];
+  return answers_[{to, ride}];
 }
 
 }  // namespace th::cluster

@@ -14,9 +14,20 @@ class ProposalHost {
   ProposalHost(Context context, const Governor& governor);
 
  private:
+  struct Arrival {
+    Way from;
+    std::uint64_t id = 0;
+    GroupId group;
+    Bytes command;
+    bool from_reserve = false;
+    std::int64_t deadline_us = 0;
+    Duration ride{};
+  };
+
   void on_propose(Way from, const Propose& message);
-  void answer(Way to, Proposed::Entry entry) { answers_to(to).entries.push_back(std::move(entry)); }
-  Proposed& answers_to(Way to);
+  void propose(Arrival arrival);
+  void conclude(Way to, Proposed::Entry entry, Duration ride = {});
+  Proposed& answers_to(Way to, Duration ride = {});
 
   HostTime now() const { return {run_, context_.env.loop.now().time_since_epoch().count()}; }
 
@@ -24,7 +35,7 @@ class ProposalHost {
   const Governor& governor_;
   const std::uint64_t run_;
   std::set<std::pair<NodeId, std::uint64_t>> running_;  // Bounded by what Replicas takes.
-  std::map<Way, Proposed> answers_;
+  std::map<std::pair<Way, Duration>, Proposed> answers_;
 };
 
 }  // namespace th::cluster

@@ -315,6 +315,7 @@ void Replicas::Parts::tick() {
     gauge.tick();
     disk_probe.tick();
     export_gauges();
+    for (Task& task : std::exchange(at_heartbeat, {})) task();
   }
   tick_at = std::min(beat_at, next_suspicion);
   ticker.start(tick_at - now, [this] { tick(); });

@@ -48,6 +48,7 @@ struct Replicas::Parts {
   replica::Forfeits forfeits;
   Directory directory;
   std::deque<Fn<void(GroupId, LeaderHint)>> listeners;
+  std::vector<Task> at_heartbeat;
 
  private:
   raft::Roster roster_of(GroupId group);

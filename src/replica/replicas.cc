@@ -84,6 +84,8 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
   parts.machines.propose(*replica, command, deadline, std::move(done));
 }
 
+void Replicas::at_next_heartbeat(Task task) { parts_->at_heartbeat.push_back(std::move(task)); }
+
 void Replicas::fence(std::vector<GroupId> groups, Duration patience, Fn<void(std::vector<Fenced>)> done,
                      Majority majority, Reach reach) {
   parts_->fences.start(std::move(groups), patience, std::move(done), majority, reach);

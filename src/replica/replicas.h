@@ -96,6 +96,9 @@ class Replicas {
   void propose(GroupId group, Bytes command, Done<Bytes> done, bool from_reserve = false,
                Instant deadline = Instant::max());
 
+  // What the task proposes shares the heartbeat's messages, and one sync.
+  void at_next_heartbeat(Task task);
+
   // The fence. A group passes if this node has applied all that was in reach or overdue when fence() was called,
   // including an entry of its own term, and a majority of its latest voters, asked after that, knew no higher term.
   // Fences of one turn share one message a peer. `done` gets one outcome a group, in order, as soon as all are decided;

@@ -64,6 +64,7 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "cluster.warmed_to_lead",
     "proposer.lost_message",
     "proposer.resent",
+    "proposer.rode",
     "router.detour",
     "call_awaited_new_leaders",
     "call_forwarded_again",

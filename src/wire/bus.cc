@@ -18,6 +18,23 @@ Bus::~Bus() {
   for (const Ticket ticket : tickets) waiting_.erase(ticket);
 }
 
+void Bus::add_rider(NodeId to, Bytes message, Duration patience) {
+  Riders& riders = riders_[to];
+  riders.messages.push_back(std::move(message));
+  const Instant due = env_.loop.now() + patience;
+  if (riders.due <= due) return;
+  if (riders.timer) env_.loop.cancel_timer(riders.timer);
+  riders.due = due;
+  riders.timer = env_.loop.start_timer(patience, [this, to] { send_riders(to); });
+}
+
+void Bus::send_riders(NodeId to) {
+  auto entry = riders_.extract(to);
+  if (!entry) return;
+  env_.loop.cancel_timer(entry.mapped().timer);
+  for (Bytes& message : entry.mapped().messages) env_.network.send(to, Lane::calls, std::move(message));
+}
+
 void Bus::add_handler(MessageKind kind, Handler handler) {
   TH_CHECK(handlers_.emplace(kind.number, std::move(handler)).second);
 }

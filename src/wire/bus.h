@@ -46,6 +46,13 @@ class Bus final : Network::Receiver {
     transmit(to, Message::kKind.lane, Message::kKind.number, 0, message);
   }
 
+  // For a small message that is in no hurry. It leaves on Lane::calls, in one write with the next message that goes
+  // there, or else by itself after `patience`. A write costs a small machine far more than the bytes in it.
+  template <class Message>
+  void send_along(NodeId to, const Message& message, Duration patience) {
+    add_rider(to, frame(Message::kKind.number, 0, message), patience);
+  }
+
   template <class Message>
   void on(Fn<void(NodeId from, Message)> handler) {
     static_assert(kTakenAs<Message, Message::kKind.number, void> == 0);
@@ -104,17 +111,31 @@ class Bus final : Network::Receiver {
     Done<std::string_view> done;
   };
 
+  struct Riders {
+    std::vector<Bytes> messages;
+    Loop::TimerId timer = 0;
+    Instant due = Instant::max();
+  };
+
   template <class Body>
-  void transmit(NodeId to, Lane lane, std::uint16_t number, Ticket ticket, const Body& body) {
+  Bytes frame(std::uint16_t number, Ticket ticket, const Body& body) {
     draft_.clear();
     abi::Writer writer(draft_);
     writer.put(number);
     writer.put(ticket);
     writer.put(epochs_.now());
     writer.put(body);
-    env_.network.send(to, lane, draft_.size() <= kMostCopiedBytes ? Bytes(draft_) : std::exchange(draft_, {}));
+    return draft_.size() <= kMostCopiedBytes ? Bytes(draft_) : std::exchange(draft_, {});
   }
 
+  template <class Body>
+  void transmit(NodeId to, Lane lane, std::uint16_t number, Ticket ticket, const Body& body) {
+    if (lane == Lane::calls) send_riders(to);
+    env_.network.send(to, lane, frame(number, ticket, body));
+  }
+
+  void add_rider(NodeId to, Bytes message, Duration patience);
+  void send_riders(NodeId to);
   void add_handler(MessageKind kind, Handler handler);
   Ticket expect_reply(NodeId peer, Lane lane, Duration timeout, Done<std::string_view> done);
   void settle(Ticket ticket, Result<std::string_view> outcome);
@@ -126,6 +147,7 @@ class Bus final : Network::Receiver {
   Ticket last_ticket_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   std::unordered_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<Ticket, Waiting> waiting_;
+  absl::flat_hash_map<NodeId, Riders> riders_;
   Bytes draft_;  // Of the last small message. Growing a string from nothing took five allocations for each.
   std::vector<Fn<void(NodeId, Lane)>> reset_listeners_;
 };

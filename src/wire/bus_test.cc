@@ -13,6 +13,11 @@ struct Double {
   std::int64_t number = 0;
 };
 
+struct Note {
+  static constexpr MessageKind kKind{998, Lane::bulk};
+  int number = 0;
+};
+
 class BusTest : public testing::Test {
  protected:
   BusTest() {
@@ -44,6 +49,22 @@ TEST_F(BusTest, CarriesTheEpochBothWaysWhateverTheTimeOfDay) {
     ASSERT_TRUE(ask(1));
     EXPECT_GT(std::min(client_.epochs().now(), server_.epochs().now()), later);
   }
+}
+
+TEST_F(BusTest, ARiderLeavesWithTheNextMessageOfCallsOrAfterItsPatience) {
+  std::vector<int> notes;
+  server_.on<Note>([&](NodeId, Note note) { notes.push_back(note.number); });
+  client_.send_along(NodeId(2), Note{1}, 1h);
+  client_.send(NodeId(2), Note{2});
+  world_.run_for(1s);
+  EXPECT_EQ(notes, std::vector({2}));
+  ASSERT_TRUE(ask(1));
+  EXPECT_EQ(notes, std::vector({2, 1}));
+
+  client_.send_along(NodeId(2), Note{3}, 1h);
+  client_.send_along(NodeId(2), Note{4}, 100ms);
+  world_.run_for(1s);
+  EXPECT_EQ(notes, std::vector({2, 1, 3, 4}));
 }
 
 TEST_F(BusTest, TellsSilenceFromABrokenConnection) {

@@ -19,11 +19,20 @@ constexpr std::uint64_t kBytesForMorePatience = 1_MiB;
 constexpr std::uint64_t kMostPatiences = 8;
 constexpr int kPatiencesToLapse = 8;
 
-Duration patience_for(std::span<const Proposal> proposals, const Limits& limits) {
+std::uint64_t size_of(std::span<const Proposal> proposals) {
   std::uint64_t size_bytes = 0;
   for (const Proposal& proposal : proposals) size_bytes += proposal.command.size();
+  return size_bytes;
+}
+
+Duration patience_for(std::span<const Proposal> proposals, const Limits& limits) {
   return limits.suspect_after *
-         static_cast<std::int64_t>(std::min(1 + size_bytes / kBytesForMorePatience, kMostPatiences));
+         static_cast<std::int64_t>(std::min(1 + size_of(proposals) / kBytesForMorePatience, kMostPatiences));
+}
+
+bool is_small_write(std::span<const Proposal> proposals, const Limits& limits) {
+  const auto is_for_partition = [](const Proposal& one) { return kind_of(one.group) == GroupKind::partition; };
+  return std::ranges::all_of(proposals, is_for_partition) && size_of(proposals) <= limits.light_append_bytes;
 }
 
 std::unexpected<Error> timed_out(GroupId group, bool overloaded) {
@@ -67,6 +76,10 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
   const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now, deadline,
                                              patience_for(proposals, limits), std::move(done), std::move(given_up),
                                              std::move(gives_way));
+  if (now < waves_until_ && is_small_write(proposals, limits)) {
+    batch->ride = wave_gap_;
+    batch->patience += 2 * wave_gap_;
+  }
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {
     const std::size_t size = proposals[slot].command.size();
@@ -87,6 +100,11 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
   commands_of_open_batches_ += proposals.size();
   schedule_flush();
   if (!tick_timer_.pending()) tick_timer_.start(kTick, [this] { tick(); });
+}
+
+void Proposer::follow_waves(Duration gap) {
+  wave_gap_ = gap;
+  waves_until_ = context_.env.loop.now() + gap;
 }
 
 // What lies in the socket of a cut link or a paused host cannot be called back. So a command that may be given up is
@@ -115,7 +133,7 @@ void Proposer::flush() {
   const Limits& limits = context_.env.limits;
   const std::uint64_t full_bytes = std::min(kFullMessageBytes, limits.message_bytes / 2);
   const Instant now = context_.env.loop.now();
-  std::map<Way, std::pair<cluster::Propose, std::uint64_t>> messages;
+  std::map<std::pair<Way, Duration>, std::pair<cluster::Propose, std::uint64_t>> messages;
   std::erase_if(queued_, [&](std::uint64_t attempt) {
     const auto position = items_.find(attempt);
     if (position == items_.end()) return true;
@@ -131,9 +149,10 @@ void Proposer::flush() {
     }
 
     const Bytes& command = item.proposal.command;
-    auto& [message, size_bytes] = messages[item.way];
+    const Duration ride = std::exchange(item.was_sent, true) || item.way.via ? 0us : item.batch->ride;
+    auto& [message, size_bytes] = messages[{item.way, ride}];
     if (size_bytes > 0 && size_bytes + command.size() > full_bytes) {
-      detour::send(context_.bus, item.way, std::exchange(message, {}));
+      send(item.way, ride, std::exchange(message, {}));
       size_bytes = 0;
     }
     const Reading& reading = readings_.at(host);
@@ -147,10 +166,17 @@ void Proposer::flush() {
     item.due = now + item.batch->patience;
     return true;
   });
-  for (const auto& [way, message] : messages) detour::send(context_.bus, way, message.first);
+  for (auto& [route, message] : messages) send(route.first, route.second, std::move(message.first));
   // Small writes mostly go to different hosts, so waiting saves few messages. It is for a node that cannot keep up.
   budget_.spend(messages.size(), now);
   if (const Duration wait = budget_.wait(now); wait > 0us) pace_timer_.start(wait, [this] { flush(); });
+}
+
+void Proposer::send(Way way, Duration ride, cluster::Propose message) {
+  if (ride == 0us) return detour::send(context_.bus, way, message);
+  TH_PROBE("proposer.rode");
+  message.ride_us.set(context_.env.level, static_cast<std::uint32_t>(ride.count()));
+  context_.bus.send_along(way.to, message, ride);
 }
 
 // Once a tick, until the host has answered.

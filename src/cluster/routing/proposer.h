@@ -42,6 +42,10 @@ class Proposer {
   void submit(std::vector<Proposal> proposals, Instant deadline, Fn<void(std::vector<Result<Bytes>>)> done,
               std::shared_ptr<const std::atomic<bool>> given_up = {}, Fn<bool(Instant lapse)> gives_way = {});
 
+  // A wave is leaving for most hosts, and the next should follow within `gap`. Until then, small writes to partitions
+  // travel with the waves and their replies, and so cost the hosts no messages of their own.
+  void follow_waves(Duration gap);
+
   // Commands without an outcome yet, and the groups that they are for.
   std::size_t open_commands() const { return items_.size(); }
   std::size_t busy_groups() const { return open_by_group_.size(); }
@@ -62,6 +66,7 @@ class Proposer {
     std::shared_ptr<const std::atomic<bool>> given_up;
     Fn<bool(Instant lapse)> gives_way;
     Instant last_lapse{};  // Of all its attempts.
+    Duration ride{};       // How long its first attempts may wait for a wave.
 
     bool is_over(Instant now) const { return now >= deadline || (given_up && *given_up); }
   };
@@ -80,6 +85,7 @@ class Proposer {
     unsigned lapses = 0;      // Attempts that reached their host too late.
     bool overloaded = false;  // The last refusal was for that.
     bool overdue = false;
+    bool was_sent = false;
   };
   using Items = std::map<std::uint64_t, Item>;  // By attempt.
 
@@ -95,6 +101,7 @@ class Proposer {
   bool finds_no_leader(const Item& item) const;
   void schedule_flush();
   void flush();
+  void send(Way way, Duration ride, cluster::Propose message);
   void ask_time(Way way);
   void leave_host(Item& item);
   void requeue(Items::iterator position);
@@ -118,6 +125,8 @@ class Proposer {
   std::map<NodeId, Reading> readings_;
   std::map<Way, Instant> time_asked_;
   bool flush_scheduled_ = false;
+  Duration wave_gap_{};
+  Instant waves_until_ = Instant::min();
   WriteBudget budget_;
   Timer pace_timer_;
   Timer tick_timer_;

@@ -246,6 +246,9 @@ struct Propose {
   std::vector<Entry> entries;
   std::vector<std::uint64_t> overdue;  // Sent earlier. The receiver fails those that it is not working on.
   std::uint64_t run = 0;               // Of the receiver, whose clock the deadlines are on.
+  // If set, it came along with a wave. The entries may wait for the receiver's next heartbeat, and their outcomes this
+  // long for its next replies.
+  Since<3, std::uint32_t> ride_us;
 };
 
 struct Proposed {
