@@ -26,6 +26,11 @@ def swap(one: str, other: str) -> str:
     return "".join(f"alter table $ rename {old} to {new};" for old, new in [(one, "x"), (other, one), ("x", other)])
 
 
+def detached(statements: str) -> str:
+    return f"""alter table $ detach partition $_new; {statements};
+        alter table $ attach partition $_new for values from (5) to (50)"""
+
+
 PRUNED = {
     "hidden_by_a_truncation": (
         PARTITIONED,
@@ -39,6 +44,17 @@ PRUNED = {
     "moved_and_truncated": (
         PARTITIONED,
         "create table $_3 partition of $ default; update $ set id = 100 where id = 1; truncate $_3",
+    ),
+    "gained_while_detached": (PARTITIONED, f"{detached('insert into $_new values (7, 1, 1)')}; truncate $_old"),
+    "refilled_while_detached": (PARTITIONED, detached("truncate $_new; insert into $_new values (7, 1, 1)")),
+    "moved_to_an_attached_one": (
+        PARTITIONED,
+        f"{ATTACH}; delete from $ where id = 100; update $ set id = 101 where id = 1; truncate $_3",
+    ),
+    "moved_beside_an_attached_one": (
+        PARTITIONED,
+        f"""create table $_4 partition of $ for values from (200) to (300); {ATTACH};
+        update $ set id = 200 where id = 1; truncate $_4""",
     ),
     "gained_and_updated": (PARTITIONED, f"truncate $_old; {ATTACH}; update $ set step = 2 where id = 100"),
     "gained_and_deleted": (PARTITIONED, f"truncate $_old; {ATTACH}; delete from $ where id = 100"),
@@ -58,6 +74,12 @@ UNSEEN = {
         PARTITIONED,
         """create table $_3 partition of $ default; insert into $ values (100, 1, 1);
         alter table $ detach partition $_3; update $_3 set step = 2; alter table $ attach partition $_3 default""",
+    ),
+    "added_while_detached": (PARTITIONED, detached("insert into $_new values (7, 1, 1)")),
+    "detached_gained_and_packed": (
+        PARTITIONED,
+        f"""{detached("update $_new set step = 2")}; {ATTACH}; insert into $ values (101, 1, 1), (2, 1, 1);
+        update $ set id = 102, account = 2 where id = 100; update $ set account = 3; vacuum full $""",
     ),
     "truncated_and_rewritten": (
         PARTITIONED,

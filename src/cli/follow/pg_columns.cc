@@ -48,4 +48,17 @@ bool PgColumns::is_unique_part(std::size_t position) const {
   return key && column && contains(key->columns, column->number);
 }
 
+std::vector<std::size_t> PgColumns::unique_positions() const {
+  std::vector<std::size_t> positions;
+  for (std::size_t position = 0; position < theirs.size(); ++position)
+    if (is_unique_part(position)) positions.push_back(position);
+  return positions;
+}
+
+std::vector<PgLook::Column> PgColumns::unique_columns() const {
+  std::vector<PgLook::Column> columns;
+  for (const std::size_t position : unique_positions()) columns.push_back(theirs[position].value());
+  return columns;
+}
+
 }  // namespace th::follow

@@ -19,6 +19,9 @@ struct PgColumns {
   bool follows(std::uint32_t number) const;
   // Whether its values there are part of what tells the rows apart.
   bool is_unique_part(std::size_t position) const;
+  // The positions of all such, and their columns there.
+  std::vector<std::size_t> unique_positions() const;
+  std::vector<PgLook::Column> unique_columns() const;
 
   std::vector<std::optional<PgLook::Column>> theirs;  // By position here.
   // The oldest unique index within the primary key here. A newer one must not make stored keys unreadable.

@@ -77,13 +77,13 @@ class Copy {
   Result<> copy_checked(const PgLook& look, const PgColumns& columns, ChangeSink& sink) {
     std::optional<PgPruningCheck> pruning;
     if (earlier_ != nullptr && may_be_pruned(earlier_->catalog, look))
-      TH_TRY(pruning.emplace(session_, *earlier_, position_, look).check_log_is_kept());
+      TH_TRY(pruning.emplace(session_, *earlier_, position_, look, columns.unique_columns()).check_log_is_kept());
     if (const Result<> copied = copy_watched(look, columns, sink); !copied) {
       // What has gone since the snapshot is no loss yet. The next try judges that by the rows of the table.
       const std::string& reason = copied.error().reason;
       return reason == kSourceGap || reason == kNeedsCopy ? needs_copy("it was altered while it was copied") : copied;
     }
-    if (pruning) TH_TRY(pruning->count_new_parts(stage_.options().place, columns.key.value_or(PgLook::Key())));
+    if (pruning) TH_TRY(pruning->count_new_parts(stage_.options().place));
     std::ignore = TH_TRY(connection_.run("COMMIT"));
     return pruning ? pruning->compare(mirror_.count) : Result<>();
   }
@@ -109,10 +109,11 @@ class Copy {
     std::string line;
     pg::Tuple tuple;
     PgRows::Row row;
+    const std::vector<std::size_t> key = columns.unique_positions();
     for (FeedPosition position; const std::optional<std::string_view> next = TH_TRY(connection_.next_line());) {
       ++position.minor;
-      ++mirror_.count.rows;
       pg::parse_copy_line(line = *next, tuple);
+      mirror_.count.sum.add(1, hash_key(tuple, key));
       TH_TRY(rows.arrange(tuple, std::nullopt, row));
       const Result<> read = rows.read(row);
       TH_TRY(rows.check_options());

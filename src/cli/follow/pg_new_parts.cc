@@ -1,6 +1,7 @@
 #include "cli/follow/pg_new_parts.h"
 
-#include "base/contains.h"
+#include <numeric>
+#include <ranges>
 
 namespace th::follow {
 namespace {
@@ -11,72 +12,80 @@ constexpr std::size_t kKeysAtOnce = 200;
 }  // namespace
 
 Result<PgNewParts> PgNewParts::count(PgConnection& copying, const std::string& url, const PgLook& look,
-                                     const PgLook::Key& key, std::span<const PgLook::Part> parts) {
-  PgNewParts found(TH_TRY(PgConnection::open(url, PgConnection::Use::only_sql)), url, look);
-  for (const PgLook::Part& part : parts) found.parts_.insert(part.id);
-  std::vector<std::string> names;
-  for (const PgLook::Column& column : look.columns) {
-    if (!contains(key.columns, column.number)) continue;
-    found.key_.push_back(column);
-    names.push_back(column.quoted);
-  }
-  const std::string ids = fmt::format("ANY('{{{}}}')", fmt::join(found.parts_, ","));
-  const auto rows = TH_TRY(copying.run("SELECT count(*) FROM {} WHERE tableoid = {}", look.name, ids));
-  found.copied_rows_ = std::stoll(rows.at(0).at(0));
-  const auto bounds = TH_TRY(copying.run(
-      "SELECT string_agg(coalesce(pg_get_partition_constraintdef(oid), 'true'), ' OR ') FROM pg_class WHERE oid = {}",
+                                     const std::vector<PgLook::Column>& key, std::span<const PgLook::Part> parts) {
+  PgNewParts found(TH_TRY(PgConnection::open(url, PgConnection::Use::only_sql)), url, {look.table, key});
+  for (const PgLook::Part& part : parts)
+    if (part.file != 0) found.copied_rows_[part.id] = 0;
+  std::vector<std::string> names(key.size());
+  std::ranges::transform(key, names.begin(), &PgLook::Column::quoted);
+  const std::string ids = fmt::format("ANY('{{{}}}')", fmt::join(std::views::keys(found.copied_rows_), ","));
+  const auto cases = TH_TRY(copying.run(
+      "SELECT string_agg(format(' WHEN %s THEN %s', coalesce(pg_get_partition_constraintdef(oid), 'true'), oid), '') "
+      "FROM pg_class WHERE oid = {}",
       ids));
-  found.within_ = bounds.at(0).at(0);
-  found.columns_ =
-      fmt::format("SELECT 0 AS \"tallyhost sign\", {} FROM {} WHERE false", fmt::join(names, ", "), look.name);
+  found.part_of_ = fmt::format("CASE WHEN false THEN 0{} ELSE 0 END", cases.at(0).at(0));
+  const std::string keys = fmt::format("{} FROM {}", fmt::join(names, ", "), look.name);
+  found.columns_ = fmt::format("SELECT 0 AS \"tallyhost step\", {} WHERE false", keys);
+  TH_TRY(found.read_copy(copying, fmt::format("SELECT tableoid, {} WHERE tableoid = {}", keys, ids), key.size()));
   return found;
 }
 
-Result<> PgNewParts::take(const pg::Message& message) {
-  if (const auto* const relation = std::get_if<pg::Relation>(&message)) describe(*relation);
-  const auto* const truncate = std::get_if<pg::Truncate>(&message);
-  if (truncate != nullptr && contains(truncate->relations, look_.table)) {
-    unasked_.clear();
-    logged_rows_ = 0;
+Result<> PgNewParts::read_copy(PgConnection& copying, const std::string& select, std::size_t key_columns) {
+  std::vector<std::size_t> positions(key_columns);
+  std::iota(positions.begin(), positions.end(), 1);
+  std::ignore = TH_TRY(copying.run("{}; COPY ({}) TO STDOUT", PgEncoding::kRaw, select));
+  std::string line;
+  for (pg::Tuple tuple; const std::optional<std::string_view> next = TH_TRY(copying.next_line());) {
+    pg::parse_copy_line(line = *next, tuple);
+    ++copied_rows_[parse_id(std::string(tuple.at(0).text))];
+    copied_.add(1, hash_key(tuple, positions));
   }
-  // An update that moves a row to another partition is logged as a delete and an insert.
-  const auto* const change = std::get_if<pg::Change>(&message);
-  if (change == nullptr || change->relation != look_.table || change->is_update || !have_changed_) return {};
-  return add(*change);
+  std::ignore = TH_TRY(copying.run("{}", PgEncoding::kConverted));
+  return {};
 }
 
-Result<std::int64_t> PgNewParts::unlogged_rows() {
-  TH_TRY(ask());
-  return copied_rows_ - logged_rows_;
+// A partition is described before its first change. An update that moves a row to another is a delete and an insert.
+Result<> PgNewParts::take(const pg::Message& message) {
+  if (const auto* const relation = std::get_if<pg::Relation>(&message))
+    have_changed_ = have_changed_ || copied_rows_.contains(relation->id);
+  if (changes_.empties_the_table(message)) {
+    unasked_.clear();
+    selects_.clear();
+    logged_ = {};
+    put_.clear();
+  }
+  for (const PgKeyChanges::Step& step : changes_.take(message))
+    if (have_changed_) TH_TRY(add(step));
+  return {};
 }
 
-// A partition is described before its first change.
-void PgNewParts::describe(const pg::Relation& relation) {
-  have_changed_ = have_changed_ || parts_.contains(relation.id);
-  if (relation.id != look_.table) return;
-  positions_.clear();
-  for (const PgLook::Column& column : key_)
-    positions_.push_back(std::ranges::find(relation.columns, column.name, &pg::Relation::Column::name) -
-                         relation.columns.begin());
+std::int64_t PgNewParts::lacked_rows() const {
+  std::map<std::uint32_t, std::int64_t> spare = copied_rows_;
+  return std::ranges::count_if(std::views::values(put_), [&](std::uint32_t part) { return --spare[part] < 0; });
 }
 
-Result<> PgNewParts::add(const pg::Change& change) {
-  const pg::Tuple row = change.after.value_or(change.before.value_or(pg::Tuple()));
-  std::string select = change.after ? " UNION ALL SELECT 1" : " UNION ALL SELECT -1";
-  for (const std::size_t position : positions_) {
+Result<> PgNewParts::add(const PgKeyChanges::Step& step) {
+  selects_ += fmt::format(" UNION ALL SELECT {}", unasked_.size());
+  for (const pg::Tuple& row = *step.row; const std::size_t position : changes_.positions()) {
     const bool is_there = position < row.size() && row[position].kind == pg::Field::Kind::text;
     const std::optional<std::string> text = is_there ? TH_TRY(encoding_.to_utf8(row[position].text)) : std::nullopt;
     if (!text) return fail(Code::conflict, kBadPgData, "a change lacks a readable key");
-    select += ", " + TH_TRY(asking_.literal(*text));
+    selects_ += ", " + TH_TRY(asking_.literal(*text));
   }
-  unasked_.push_back(std::move(select));
+  unasked_.push_back({step.sign, step.key_hash});
   return unasked_.size() < kKeysAtOnce ? Result<>() : ask();
 }
 
 Result<> PgNewParts::ask() {
-  const auto rows = TH_TRY(asking_.run("SELECT coalesce(sum(\"tallyhost sign\"), 0) FROM ({}{}) changes WHERE {}",
-                                       columns_, fmt::join(std::exchange(unasked_, {}), ""), within_));
-  logged_rows_ += std::stoll(rows.at(0).at(0));
+  const auto parts = TH_TRY(asking_.run("SELECT {} FROM ({}{}) changes ORDER BY \"tallyhost step\"", part_of_, columns_,
+                                        std::exchange(selects_, {})));
+  for (std::size_t at = 0; const auto& [sign, key_hash] : std::exchange(unasked_, {})) {
+    const std::uint32_t part = parse_id(parts.at(at++).at(0));
+    if (part == 0) continue;
+    logged_.add(sign, key_hash);
+    if (sign > 0) put_[key_hash] = part;
+    if (sign < 0) put_.erase(key_hash);
+  }
   return {};
 }
 

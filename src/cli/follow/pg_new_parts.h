@@ -1,46 +1,57 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include "cli/follow/pg_encoding.h"
-#include "cli/follow/pg_look.h"
-#include "cli/follow/pg_messages.h"
+#include "cli/follow/pg_row_count.h"
 
 namespace th::follow {
 
-// Counts the rows that attached partitions have brought, of which the log has no word. Those are the rows that the new
-// partitions have in a copy, less what the log has put there. The log gives all changes as the table's, so the server
-// is asked which of their keys lie within the new partitions' bounds. One thread.
+// Tells the rows of a table's new partitions from the others, since an attached one brings rows of which the log has no
+// word. The log gives all changes as the table's, so the server is asked within whose bounds their keys lie. One
+// thread.
 class PgNewParts {
  public:
-  // `copying` is within the copy's transaction. The look outlives the result. Each unique key of a partitioned table
-  // has all the columns by which it is partitioned.
+  // `copying` is within the copy's transaction. Each unique key of a partitioned table has all the columns by which it
+  // is partitioned.
   static Result<PgNewParts> count(PgConnection& copying, const std::string& url, const PgLook& look,
-                                  const PgLook::Key& key, std::span<const PgLook::Part> parts);
+                                  const std::vector<PgLook::Column>& key, std::span<const PgLook::Part> parts);
 
-  // Takes the log from before the first change of a new partition up to the copy.
+  // Takes the log from before the first change of a new partition up to the copy. Then comes finish().
   Result<> take(const pg::Message& message);
-  Result<std::int64_t> unlogged_rows();
+  Result<> finish() { return ask(); }
+
+  // What they have in the copy, less what the log has put there.
+  PgKeySum brought() const { return copied_ - logged_; }
+  // How many of the rows that the log has put there they lack, at least.
+  std::int64_t lacked_rows() const;
 
  private:
-  PgNewParts(PgConnection asking, const std::string& url, const PgLook& look)
-      : asking_(std::move(asking)), encoding_(url, asking_), look_(look) {}
+  struct Unasked {
+    int sign = 0;
+    std::uint64_t key_hash = 0;
+  };
 
-  void describe(const pg::Relation& relation);
-  Result<> add(const pg::Change& change);
+  PgNewParts(PgConnection asking, const std::string& url, PgKeyChanges changes)
+      : asking_(std::move(asking)), encoding_(url, asking_), changes_(std::move(changes)) {}
+
+  Result<> read_copy(PgConnection& copying, const std::string& select, std::size_t key_columns);
+  Result<> add(const PgKeyChanges::Step& step);
   Result<> ask();
 
   PgConnection asking_;
   PgEncoding encoding_;
-  const PgLook& look_;
-  std::set<std::uint32_t> parts_;
-  std::vector<PgLook::Column> key_;
+  PgKeyChanges changes_;
   std::string columns_;  // A SELECT of no rows, which gives the log's texts their types and collations.
-  std::string within_;   // A condition on those.
-  std::int64_t copied_rows_ = 0;
+  std::string part_of_;  // An expression on those: the id of a new partition, or zero.
+  std::map<std::uint32_t, std::int64_t> copied_rows_;  // By partition.
+  PgKeySum copied_;
 
-  bool have_changed_ = false;           // Until then, rows within their bounds may have been in a default partition.
-  std::vector<std::size_t> positions_;  // Of the key's columns in a change. Past its end, if it lacks one.
-  std::vector<std::string> unasked_;    // For each insert and delete, a SELECT of its sign and its key.
-  std::int64_t logged_rows_ = 0;
+  bool have_changed_ = false;  // Until then, rows within their bounds may have been in a default partition.
+  std::vector<Unasked> unasked_;
+  std::string selects_;  // For each of those, a SELECT of its number and its key.
+  PgKeySum logged_;
+  absl::flat_hash_map<std::uint64_t, std::uint32_t> put_;  // The partitions of the keys that the log has left there.
 };
 
 }  // namespace th::follow

@@ -23,10 +23,10 @@ Result<> PgPruningCheck::check_log_is_kept() const {
 }
 
 // The rows that they have brought must not make up for rows that have gone.
-Result<> PgPruningCheck::count_new_parts(const std::string& url, const PgLook::Key& key) {
+Result<> PgPruningCheck::count_new_parts(const std::string& url) {
   const std::vector<PgLook::Part> parts = new_parts(earlier_.catalog, look_);
   if (std::ranges::none_of(parts, &PgLook::Part::was_attached)) return {};
-  new_parts_.emplace(TH_TRY(or_doubt(PgNewParts::count(session_.connection, url, look_, key, parts))));
+  new_parts_.emplace(TH_TRY(or_doubt(PgNewParts::count(session_.connection, url, look_, key_, parts))));
   return {};
 }
 
@@ -34,7 +34,7 @@ Result<> PgPruningCheck::compare(PgRowCount copied) {
   const PgLook now = TH_TRY(TH_TRY(PgCatalog::open(session_.connection, session_.table, earlier_.publication)).look());
   if (checksum(now.publication) != earlier_.catalog.publication_hash) return in_doubt("its publication has changed");
   PgRowCount logged = earlier_.count;
-  PgRowCounter counter(look_.table, logged);
+  PgRowCounter counter({look_.table, key_}, logged);
   // A partition is described just before its first change. One that has come and gone took its rows along.
   bool is_of_no_part = false;
   const auto check_part = [&](const pg::Message& message) -> Result<> {
@@ -53,11 +53,10 @@ Result<> PgPruningCheck::compare(PgRowCount copied) {
         return counter.take(message) >= copied.through;
       },
       [this](std::string_view cause) { return in_doubt(cause); }));
-  const std::int64_t brought = new_parts_ ? TH_TRY(or_doubt(new_parts_->unlogged_rows())) : 0;
-  const std::int64_t gone = logged.rows - (copied.rows - std::max<std::int64_t>(brought, 0));
-  if (gone <= 0) return {};
-  return broken_off("a partition of {} has been truncated, or emptied while it was detached: {} rows have gone",
-                    look_.name, gone);
+  if (!new_parts_) return judge_rows(earlier_.catalog, look_, {logged.sum, copied.sum});
+  TH_TRY(or_doubt(new_parts_->finish()));
+  return judge_rows(earlier_.catalog, look_,
+                    {logged.sum, copied.sum - new_parts_->brought(), new_parts_->lacked_rows()});
 }
 
 }  // namespace th::follow

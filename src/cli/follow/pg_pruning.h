@@ -10,12 +10,13 @@ namespace th::follow {
 class PgPruningCheck {
  public:
   // The table has the rows of `earlier`, up to `position`. The arguments outlive it.
-  PgPruningCheck(const PgSession& session, const PgMirror& earlier, Lsn position, const PgLook& look)
-      : session_(session), earlier_(earlier), position_(position), look_(look) {}
+  PgPruningCheck(const PgSession& session, const PgMirror& earlier, Lsn position, const PgLook& look,
+                 std::vector<PgLook::Column> key)
+      : session_(session), earlier_(earlier), position_(position), look_(look), key_(std::move(key)) {}
 
   Result<> check_log_is_kept() const;
   // Within the copy's transaction.
-  Result<> count_new_parts(const std::string& url, const PgLook::Key& key);
+  Result<> count_new_parts(const std::string& url);
   // After that. The connection is of no more use then.
   Result<> compare(PgRowCount copied);
 
@@ -29,6 +30,7 @@ class PgPruningCheck {
   const PgMirror& earlier_;
   Lsn position_;
   const PgLook& look_;
+  std::vector<PgLook::Column> key_;
   std::optional<PgNewParts> new_parts_;  // If one of them was attached.
 };
 

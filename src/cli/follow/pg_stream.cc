@@ -26,6 +26,9 @@ PgStream::PgStream(Follower& follower, PgConnection& connection, PgMirror& mirro
       encoding_(encoding),
       safe_(safe),
       table_(mirror.catalog.table),
+      counter_(
+          {table_, PgColumns::match(follower.table().schema(), watch.last(), mirror.catalog.numbers).unique_columns()},
+          mirror.count),
       sink_(follower, /*by_version=*/false, spell_position) {
   sink_.note_ahead(std::move(note));
   sink_.before_sending([&watch] { return watch.see_expected(); });

@@ -50,7 +50,7 @@ class PgStream {
   PgEncoding& encoding_;
   SafePosition& safe_;
   const std::uint32_t table_;
-  PgRowCounter counter_{table_, mirror_.count};
+  PgRowCounter counter_;
   ChangeSink sink_;
   std::optional<pg::Begin> transaction_;
   std::uint64_t numbers_ = 0;                          // That its changes have taken.

@@ -10,16 +10,10 @@ using Parts = std::span<const PgLook::Part>;
 
 constexpr std::size_t kMostNamedParts = 8;
 
-// These two do not depend on the order.
-std::uint64_t hash_ids(Parts parts) {
+// It does not depend on the order.
+std::uint64_t hash_of(Parts parts, std::uint32_t PgLook::Part::* field) {
   std::uint64_t hash = 0;
-  for (const PgLook::Part& part : parts) hash += checksum(std::to_string(part.id));
-  return hash;
-}
-
-std::uint64_t hash_files(Parts parts) {
-  std::uint64_t hash = 0;
-  for (const PgLook::Part& part : parts) hash += checksum(fmt::format("{} {} {}", part.id, part.link, part.file));
+  for (const PgLook::Part& part : parts) hash += checksum(fmt::format("{} {}", part.id, part.*field));
   return hash;
 }
 
@@ -33,6 +27,23 @@ std::vector<PgLook::Part> known_first(const PgLook& now, const PgCatalogHash& be
   return parts;
 }
 
+// What has happened to the partitions that `before` knew.
+struct KnownParts {
+  KnownParts(const PgCatalogHash& before, const PgLook& now) {
+    std::vector<PgLook::Part> known = known_first(now, before);
+    known.resize(std::min<std::size_t>(before.parts, known.size()));
+    one_has_gone = hash_of(known, &PgLook::Part::id) != before.ids_hash;
+    one_is_attached_again = hash_of(known, &PgLook::Part::link) != before.links_hash;
+    one_has_another_file = hash_of(known, &PgLook::Part::file) != before.files_hash;
+  }
+
+  bool one_has_gone = false;
+  bool one_is_attached_again = false;
+  bool one_has_another_file = false;
+};
+
+bool has_later_file(const PgLook::Part& part) { return part.file != 0 && part.file != part.id; }
+
 Result<> check_columns_kept(const PgCatalogHash& before, const PgLook& now, const Schema& schema) {
   for (const Column& column : schema.columns) {
     const auto number = before.numbers.find(column.id);
@@ -44,7 +55,7 @@ Result<> check_columns_kept(const PgCatalogHash& before, const PgLook& now, cons
 
 Result<> judge_new_part(const PgLook& now, const PgLook::Part& part) {
   if (part.was_attached || !part.unlogged.empty()) return needs_copy("{} has been attached to {}", part.name, now.name);
-  if (part.file != 0 && part.file != part.id) return needs_copy("{} has been truncated or written anew", part.name);
+  if (has_later_file(part)) return needs_copy("{} has been truncated or written anew", part.name);
   return {};
 }
 
@@ -60,8 +71,9 @@ PgCatalogHash PgCatalogHash::of(const PgLook& look, const Schema& schema, const 
                      .key = columns.key ? columns.key->id : 0,
                      .publication_hash = checksum(look.publication),
                      .parts = static_cast<std::uint32_t>(look.parts.size()),
-                     .ids_hash = hash_ids(look.parts),
-                     .files_hash = hash_files(look.parts)};
+                     .ids_hash = hash_of(look.parts, &PgLook::Part::id),
+                     .links_hash = hash_of(look.parts, &PgLook::Part::link),
+                     .files_hash = hash_of(look.parts, &PgLook::Part::file)};
   for (const std::optional<PgLook::Column>& column : columns.theirs)
     if (column) hash.columns_hash += checksum(column->versions, column->number);
   for (const PgLook::Part& part : look.parts) hash.last_part = std::max(hash.last_part, part.id);
@@ -71,9 +83,8 @@ PgCatalogHash PgCatalogHash::of(const PgLook& look, const Schema& schema, const 
 Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema) {
   if (now.table != before.table) return broken_off("the table there has been dropped, or dropped and made again");
   TH_TRY(check_columns_kept(before, now, schema));
-  const std::vector<PgLook::Part> parts = known_first(now, before);
-  const Parts known = Parts(parts).first(std::min<std::size_t>(before.parts, parts.size()));
-  if (hash_ids(known) != before.ids_hash) return partition_gone(now);
+  const KnownParts known(before, now);
+  if (known.one_has_gone) return partition_gone(now);
 
   const auto after = PgCatalogHash::of(now, schema, PgColumns::match(schema, now, before.numbers));
   if (after.numbers != before.numbers) return needs_copy("other columns of {} are to be followed", now.name);
@@ -82,18 +93,30 @@ Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema
   if (after.key != before.key) return needs_copy("{} has lost its unique index", now.name);
   if (after.publication_hash != before.publication_hash)
     return needs_copy("the publication of {} has been changed", now.name);
-  if (hash_files(known) != before.files_hash)
+  if (known.one_has_another_file || known.one_is_attached_again)
     return needs_copy("{} or a partition has been truncated, written anew or attached again", now.name);
-  for (const PgLook::Part& part : Parts(parts).subspan(known.size())) TH_TRY(judge_new_part(now, part));
+  for (const PgLook::Part& part : new_parts(before, now)) TH_TRY(judge_new_part(now, part));
   return {};
 }
 
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now) {
-  std::vector<PgLook::Part> known = known_first(now, before);
-  known.resize(before.parts);
-  const auto has_later_file = [](const PgLook::Part& part) { return part.file != 0 && part.file != part.id; };
-  return now.is_partitioned &&
-         (hash_files(known) != before.files_hash || std::ranges::any_of(new_parts(before, now), has_later_file));
+  const KnownParts known(before, now);
+  return now.is_partitioned && (known.one_has_another_file || known.one_is_attached_again ||
+                                std::ranges::any_of(new_parts(before, now), has_later_file));
+}
+
+Result<> judge_rows(const PgCatalogHash& before, const PgLook& now, const PgRowSums& sums) {
+  const std::int64_t gone = std::max<std::int64_t>(sums.logged.rows - sums.copied.rows, 0) + sums.lacked_rows;
+  if (gone > 0)
+    return broken_off("a partition of {} has been truncated, or emptied while it was detached: {} rows have gone",
+                      now.name, gone);
+  const KnownParts known(before, now);
+  if (!known.one_is_attached_again || sums.logged == sums.copied) return {};
+  if (!known.one_has_another_file && std::ranges::none_of(new_parts(before, now), has_later_file)) return {};
+  return broken_off(
+      "a partition of {} has got other rows while it was detached, and one has been truncated or written anew, so "
+      "nothing shows that no rows have gone",
+      now.name);
 }
 
 std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now) {

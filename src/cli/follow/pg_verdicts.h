@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/follow/pg_columns.h"
+#include "cli/follow/pg_row_count.h"
 
 // What a follower of PostgreSQL does about what it sees. These functions are pure. Each gives one of three verdicts:
 //
@@ -41,7 +42,8 @@ struct PgCatalogHash {
   std::uint64_t publication_hash = 0;
   std::uint32_t parts = 0;
   std::uint32_t last_part = 0;  // The greatest id.
-  std::uint64_t ids_hash = 0;   // Of the parts, like the next.
+  std::uint64_t ids_hash = 0;   // Of the parts, like the next two.
+  std::uint64_t links_hash = 0;
   std::uint64_t files_hash = 0;
 };
 
@@ -53,6 +55,16 @@ Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now);
 // Those that have come since `before`.
 std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now);
+
+// The rows of a source at the moment of a copy.
+struct PgRowSums {
+  PgKeySum logged;               // By the earlier copy and the log since.
+  PgKeySum copied;               // By the new one, less those that new partitions have brought.
+  std::int64_t lacked_rows = 0;  // Of those that the log has put into new partitions.
+};
+// For a copy of which may_be_pruned() holds. It gives success or kSourceGap. Rows may have reached a partition while it
+// was detached, and would make up for the number of truncated ones, so then the keys must be the same too.
+Result<> judge_rows(const PgCatalogHash& before, const PgLook& now, const PgRowSums& sums);
 
 // The log has a change that this transaction made in this partition. The look sees the transaction.
 Result<> judge_partition(const PgLook& now, std::uint32_t partition, std::uint32_t transaction);

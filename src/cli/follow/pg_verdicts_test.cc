@@ -124,6 +124,28 @@ TEST(PgVerdicts, ALookStopsJustIfAPartitionHasGone) {
   }
 }
 
+TEST(PgVerdicts, OfTheRowsOfACopy) {
+  struct Case {
+    std::uint32_t link;  // Of a known partition, which was 510,
+    std::uint32_t file;  // and 110.
+    PgRowSums sums;
+    const char* verdict;
+  };
+  const std::vector<Case> cases{
+      {510, 200, {{5, 1}, {5, 1}}, kGoOn},      {510, 200, {{5, 1}, {5, 2}}, kGoOn},  // A key has another type.
+      {510, 200, {{5, 1}, {4, 2}}, kSourceGap}, {510, 200, {{5, 1}, {6, 2}, 1}, kSourceGap},
+      {900, 110, {{5, 1}, {9, 2}}, kGoOn},      {900, 110, {{5, 1}, {4, 2}}, kSourceGap},
+      {900, 200, {{5, 1}, {5, 1}}, kGoOn},      {900, 200, {{5, 1}, {5, 2}}, kSourceGap},
+      {900, 200, {{5, 1}, {9, 2}}, kSourceGap}};
+  const Schema schema = table_here();
+  const auto before = PgCatalogHash::of(first_look(), schema, PgColumns::match(schema, first_look(), {}));
+  for (const Case& one : cases) {
+    PgLook now = first_look();
+    now.parts[1] = {.id = 110, .link = one.link, .file = one.file};
+    EXPECT_EQ(verdict_of(judge_rows(before, now, one.sums)), one.verdict) << &one - cases.data();
+  }
+}
+
 TEST(PgVerdicts, ARenamedColumnStaysFollowed) {
   const Schema schema = table_here();
   PgLook look = first_look();
