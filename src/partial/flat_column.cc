@@ -35,6 +35,7 @@ std::array<std::int64_t, FlatColumn::kMostGroups> sums_in_lanes(FlatColumn::Grou
 }  // namespace
 
 void FlatColumn::grow_to(std::size_t cells) {
+  if (cells > 1) lows_.reserve(kMostGroups);  // Keys that come one by one would move it several times.
   lows_.resize(cells, merge_ == abi::Merge::sum ? 0 : merge_ == abi::Merge::min ? INT64_MAX : INT64_MIN);
   if (merge_ != abi::Merge::sum) has_value_.resize(cells);
 }

@@ -78,6 +78,9 @@ namespace {
 HWY_EXPORT(look_up_batch);
 
 constexpr std::size_t kCachedSlots = 1 << 19;  // These fill a second-level cache of 2 MiB.
+// Room for these from the start, since the first keys often come one by one.
+constexpr std::size_t kFewestKeys = 16;
+constexpr std::size_t kFewestSlots = 64;
 
 // Small tables stay sparse, as a collision costs more than their memory.
 std::size_t keys_that_fit(std::size_t slots) { return slots / (slots <= kCachedSlots / 4 ? 8 : 4); }
@@ -162,7 +165,7 @@ void IntegerIndex::enter(const std::int64_t* keys, std::span<const std::uint32_t
 
 // For all the `coming` keys, of which about `new_keys` are new.
 void IntegerIndex::make_room(std::span<const std::int64_t> coming, std::size_t new_keys) {
-  if (keys_.empty()) keys_.resize(new_keys + 1);
+  if (keys_.empty()) keys_.resize(std::max(new_keys + 1, kFewestKeys));
   auto [lowest, highest] = extremes_of(coming);
   if (size_ != 0) {
     const Extremes held = extremes_of(std::span(keys_).subspan(1, size_));
@@ -179,8 +182,11 @@ void IntegerIndex::make_room(std::span<const std::int64_t> coming, std::size_t n
   } else {
     layout_ = {absl::Hash<std::size_t>{}(hashed), hashed, std::countl_zero(hashed) + 1};
   }
-  slots_ = std::vector<std::uint32_t>();  // Freed first, for the new table to reuse.
-  slots_.resize(layout_.slots + 1);
+  if (layout_.slots >= kFewestSlots || slots_.capacity() != kFewestSlots) {
+    slots_ = std::vector<std::uint32_t>();  // Freed first, for the new table to reuse.
+    slots_.reserve(std::max<std::size_t>(layout_.slots + 1, kFewestSlots));
+  }
+  slots_.assign(layout_.slots + 1, 0);
   std::uint32_t* const slots = slots_.data();
   const Layout layout = layout_;
   for (std::uint32_t entry = 0; const std::int64_t key : std::span(keys_).subspan(1, size_)) {

@@ -15,6 +15,7 @@ static_assert(kFewestRows > TH_LATEST_SLOT + 1, "there is room beside the entrie
 // For a chunk's worth of short keys.
 constexpr std::size_t kLeastKeyTextBytes = 64_KiB;
 constexpr std::size_t kValueBytes = sizeof(std::int64_t) + sizeof(std::uint16_t) + sizeof(std::int32_t);
+constexpr std::size_t kMostKeptBytes = 2_MiB;
 constexpr std::size_t kAlignment = sizeof(std::int64_t);
 
 ThKeyForm key_form(const abi::TallyLayout& tally) {
@@ -29,9 +30,18 @@ std::span<const T> filled(const T* column, std::uint32_t count) {
 
 }  // namespace
 
+EmitColumns::~EmitColumns() {
+  if (arena_.bytes && arena_.size_bytes <= kMostKeptBytes) kept_arena() = std::move(arena_);
+}
+
+EmitColumns::Arena& EmitColumns::kept_arena() {
+  thread_local Arena kept;
+  return kept;
+}
+
 template <class T>
 T* EmitColumns::cut(std::size_t count) {
-  std::byte* const start = arena_.get() + cut_bytes_;
+  std::byte* const start = arena_.bytes.get() + cut_bytes_;
   cut_bytes_ += count * sizeof(T);
   TH_CHECK(cut_bytes_ <= arena_bytes_);
   return reinterpret_cast<T*>(start);
@@ -45,7 +55,9 @@ Result<> EmitColumns::allocate(std::span<const abi::TallyLayout> tallies) {
   turns_.keys_to_a_part = rows * (std::ranges::count(tallies, false, &abi::TallyLayout::scalar) + 1);
   arena_bytes_ = columns * rows * kValueBytes + 2 * sizeof(std::int64_t) * turns_.keys_to_a_part;
   TH_TRY(lease_.grow_to(arena_bytes_));
-  arena_ = std::make_unique_for_overwrite<std::byte[]>(arena_bytes_);
+  arena_ = std::exchange(kept_arena(), {});
+  if (arena_.size_bytes < arena_bytes_)
+    arena_ = {std::make_unique_for_overwrite<std::byte[]>(arena_bytes_), arena_bytes_};
 
   auto* const spare = cut<std::int64_t>(std::size_t{3} * turns_.keys_to_a_part);
   std::int64_t* keys = spare;

@@ -15,6 +15,9 @@ class EmitColumns {
  public:
   // Points `turns`, which outlives this, at the columns.
   explicit EmitColumns(ThTurns& turns) : turns_(turns) {}
+  EmitColumns(const EmitColumns&) = delete;
+  EmitColumns& operator=(const EmitColumns&) = delete;
+  ~EmitColumns();
   Result<> allocate(std::span<const abi::TallyLayout> tallies);
 
   // Gives the sink all that was emitted, and empties the columns.
@@ -26,6 +29,14 @@ class EmitColumns {
   void follow_codes(std::uint32_t chunk_codes);
 
  private:
+  struct Arena {
+    std::unique_ptr<std::byte[]> bytes;
+    std::size_t size_bytes = 0;
+  };
+
+  // A run may have only a few rows, and would spend most of its time on getting half a megabyte. So each thread keeps
+  // the arena of its last run.
+  static Arena& kept_arena();
   template <class T>
   T* cut(std::size_t count);
   KeyPairs pairs_at(const std::int64_t* keys, std::size_t count) const;
@@ -35,8 +46,8 @@ class EmitColumns {
 
   ThTurns& turns_;
   MemoryAccount::Lease lease_;
-  std::unique_ptr<std::byte[]> arena_;
-  std::size_t arena_bytes_ = 0;
+  Arena arena_;
+  std::size_t arena_bytes_ = 0;  // That this run uses.
   std::size_t cut_bytes_ = 0;
   std::unique_ptr<char[]> key_text_;
   std::vector<ThTally> tallies_;

@@ -14,7 +14,6 @@ using rows::kMaskRows;
 // cache, their columns are fetched beforehand.
 constexpr std::uint32_t kRowsOfALine = 8;
 constexpr std::uint32_t kRowsOfAStride = 64;
-constexpr std::size_t kChunkBytes = std::size_t{abi::kChunkRows} * sizeof(std::int64_t);
 
 }  // namespace
 
@@ -65,14 +64,15 @@ std::vector<std::uint32_t> BlockRows::list(std::span<const std::uint64_t> mask) 
 Result<> Portions::open(BlockRows& block, std::span<const ColumnId> columns) {
   std::size_t rows = 0;
   for (const Portion portion : portions_) rows += portion.size();
+  const std::size_t chunk_rows = std::min<std::size_t>(rows + rest_.size(), abi::kChunkRows);
   for (const ColumnId id : columns) {
     const rows::ColumnView* view = TH_TRY(block.column(id));
     if (rows > block.rows() / kRowsOfALine && rows / portions_.size() < block.rows() / kRowsOfAStride)
       view->values.prefetch({0, block.rows()});
     const std::uint32_t position = block.shape().position_of(id).value_or(0);
     Output& output = outputs_.emplace_back(view, block.shape().type(position));
-    output.values = rows::Buffer::to_overwrite(kChunkBytes);
-    if (view->has_nulls()) output.nulls = rows::Buffer::to_overwrite(abi::kChunkRows);
+    output.values = rows::Buffer::to_overwrite(chunk_rows * sizeof(std::int64_t));
+    if (view->has_nulls()) output.nulls = rows::Buffer::to_overwrite(chunk_rows);
     CellColumn& cells = output.cells = {output.values.data(), reinterpret_cast<std::uint8_t*>(output.nulls.data())};
     if (output.type == ColumnType::boolean) output.width = 1;
     if (output.type == ColumnType::int32) output.width = 4;

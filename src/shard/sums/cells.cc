@@ -69,7 +69,7 @@ std::uint32_t Cells::sparse_cell(Measure& measure, KeyAndIndex which) {
 void Cells::number_new_cells(Tally& tally) {
   for (std::size_t at = 0; at < tally.measures.size(); ++at) {
     Measure& measure = tally.measures[at];
-    std::vector<std::uint32_t>& numbers = measure.by_flat_cell;
+    auto& numbers = measure.by_flat_cell;
     while (!measure.header.sparse && numbers.size() < tally.flat.size()) numbers.push_back(new_cell(measure));
     while (measure.header.sparse && numbers.size() < tally.flat.cells(at).lows().size()) {
       const FlatTally::Cell cell = tally.flat.sparse_cell(at, numbers.size());
@@ -121,7 +121,7 @@ void Cells::drain(int sign, SumCells& sums, PeakCells& peaks) {
 
 TallyRows Cells::present_keys(const Tally& tally, const SumCells& sums) {
   if (tally.layout->scalar) return {0};
-  const std::vector<std::uint32_t>& counts = tally.measures.back().by_flat_cell;
+  const auto& counts = tally.measures.back().by_flat_cell;
   TallyRows keys;
   keys.reserve(counts.size());
   for (std::uint32_t key = 0; key < counts.size(); ++key) {
@@ -132,6 +132,8 @@ TallyRows Cells::present_keys(const Tally& tally, const SumCells& sums) {
 
 Legend Cells::write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const {
   Legend legend;
+  legend.sums.reserve(sums_);
+  legend.peaks.reserve(peaks_);
   abi::Writer writer(out);
   for (const Tally& tally : tallies_) {
     TallyRows keys = present_keys(tally, sums);
@@ -189,6 +191,7 @@ Result<> Cells::read_key(Tally& tally, abi::Reader& in, Legend& legend) {
 Result<Legend> Cells::read_legend(std::string_view bytes) {
   Legend legend;
   legend.sums.reserve(bytes.size());
+  if (has_peaks_) legend.peaks.reserve(bytes.size());
   abi::Reader in(bytes);
   for (Tally& tally : tallies_) {
     std::uint64_t keys = in.varint();

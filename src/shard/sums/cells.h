@@ -62,7 +62,7 @@ class Cells {
     bool is_sum() const { return header.merge == abi::Merge::sum; }
 
     abi::ColumnHeader header;
-    std::vector<std::uint32_t> by_flat_cell;  // A dense measure's flat cells are the numbers of the keys.
+    absl::InlinedVector<std::uint32_t, 16> by_flat_cell;  // A dense measure's flat cells are the numbers of the keys.
     absl::btree_map<KeyAndIndex, std::uint32_t> sparse;
   };
 

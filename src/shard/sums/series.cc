@@ -115,29 +115,34 @@ Result<> Totals::add(const Totals& more) {
 
 Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<const Totals> members,
                            const TopLayout* tops, bool fine) {
-  SumCells total(cells.sums());
-  SumCells any(cells.sums());
-  PeakCells peaks(cells.peaks(), kNoPeak);
+  total_.assign(cells.sums(), 0);
+  any_.assign(cells.sums(), 0);
+  peaks_.assign(cells.peaks(), kNoPeak);
   UInt128 bits = 0;
   for (const Totals& member : members) {
     for (std::size_t cell = 0; cell < member.sums.size(); ++cell) {
-      bits |= bits_of(static_cast<Int128>(total[cell] += member.sums[cell]));
-      any[cell] |= member.sums[cell];
+      bits |= bits_of(static_cast<Int128>(total_[cell] += member.sums[cell]));
+      any_[cell] |= member.sums[cell];
     }
-    raise_to(peaks, member.peaks);
+    raise_to(peaks_, member.peaks);
   }
-  Bytes legend_bytes;
-  const Legend legend = cells.write_legend(any, peaks, legend_bytes);
+  legend_bytes_.clear();
+  const Legend legend = cells.write_legend(any_, peaks_, legend_bytes_);
   if (legend.sums.size() + legend.peaks.size() > Cells::kMostStored)
     return fail(Code::budget, "keys", "the tallies are too large for stored sums");
   Added added{{.seed = seed,
-               .legend_sum = checksum(legend_bytes),
+               .legend_sum = checksum(legend_bytes_),
                .members = static_cast<std::uint32_t>(members.size()),
-               .legend_bytes = static_cast<std::uint32_t>(legend_bytes.size()),
+               .legend_bytes = static_cast<std::uint32_t>(legend_bytes_.size()),
                .sum_width = width_for(bits)}};
   SeriesPlace& place = added.place;
   Totals prefix(tops);
   prefix.sums.resize(cells.sums());
+  const std::size_t sums_bytes = kRecordHeadBytes + legend.sums.size() * place.sum_width;
+  added.ends.reserve(members.size() - 1);
+  if (members.size() > 1) added.records.reserve((members.size() - 1) * sums_bytes + sizeof(abi::Wide));
+  added.tail.reserve(sums_bytes + legend_bytes_.size() + 2 * sizeof(abi::Wide) +
+                     members.size() * legend.peaks.size() * sizeof(std::int64_t));
   for (const Totals& member : members.first(members.size() - 1)) {
     TH_TRY(prefix.add(member));
     const std::size_t begin = added.records.size();
@@ -149,7 +154,7 @@ Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<con
   append_record(added.tail, prefix, legend, place.sum_width, /*fine=*/true);
   seal(added.tail, seed, place.members);
   place.last_bytes = added.tail.size();
-  place.peak_width = append_peaks(added.tail.append(legend_bytes), members, legend, seed);
+  place.peak_width = append_peaks(added.tail.append(legend_bytes_), members, legend, seed);
   place.peaks_bytes = added.tail.size() - place.last_bytes - place.legend_bytes;
   std::vector<const TopExtract*> extracts;
   for (const Totals& member : members[0].extract ? members : members.first(0)) extracts.push_back(&*member.extract);

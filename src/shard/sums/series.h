@@ -91,6 +91,11 @@ class SeriesWriter {
   };
 
   std::vector<Added> added_;
+  // Only their room lasts from one series to the next.
+  SumCells total_;
+  SumCells any_;
+  PeakCells peaks_;
+  Bytes legend_bytes_;
 };
 
 // Each member's own peaks.
