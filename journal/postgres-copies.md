@@ -71,11 +71,27 @@ In most, a new partition brought 500 rows, which were then updated, deleted, mov
 | The same, but the partition was attached, and one of its own rows deleted | **Erases the row** | Goes on |
 | A known partition is detached, gets rows, and is attached again | **Erases the row** | Goes on |
 
-The last two are a limit of counting, and a known issue. The reader only read a2125964, which has its own tests.
+The last two were a limit of counting, and [a sum of keys](#a-sum-of-keys) ended them. The reader only read a2125964, which has its own tests.
 `TRUNCATE` of a whole table, plain or partitioned, gave equal tables, both under a running follower and twice in a backlog. `--end` ended a running follower, kept the rows, opened the table, and left no slot or publication.
 
 A tester then found three more ways to hide a loss from the count. A new partition with a later file now asks for the count too, and a partition that came and went stops the copy.
-The third stays: rows that reach a known partition while it is detached are in no log, and offset as many that have gone. Stopping at every such partition beside a rewrite would stop ordinary upkeep.
+The third stayed until the next section: rows that reach a known partition while it is detached are in no log, and offset as many that have gone. Stopping at every such partition beside a rewrite would stop ordinary upkeep.
+
+### A sum of keys
+
+Any row that the log lacks can make up for a truncated one in a count. Such rows come only with an attached partition, new or known.
+
+| Option | Why, or why not |
+|---|---|
+| Stop if a known partition was attached again and any has a new file | Exact, and ten lines. But the seeded test draws just that as harmless, and it is: a change of bounds and a `VACUUM FULL` in one backlog |
+| Leave out the young rows of that partition | The log's own rows are young too, so a busy table would stop |
+| Counts in some hundred buckets of keys | Many new rows cover any few lost ones |
+| Look up each stored key in the copy | Exact, at the price of reading the whole table here |
+| Keep the sum of the keys' hashes beside the count | Chosen. Rows that come cannot make up for it. It costs one hash for each insert and delete |
+
+A key's text changes with its type or its labels, so the sum is asked to match only where the count proves nothing: after a known partition was attached again, beside a new file.
+Within the bounds of a new partition the sum says nothing, as we subtract what that has brought. There the keys that the log has put in and not taken out are counted for each partition, and the copy must have as many.
+A joint count of all new partitions, as before, let one's own rows hide another's truncation. The four ways to hide a loss are now cases of `test_postgres_backlogs.py`.
 
 ## Wrong guesses
 
@@ -84,6 +100,7 @@ The third stays: rows that reach a known partition while it is detached are in n
   `xmax` of those rows of the catalog, and counts only if each is rolled back or absent.
 - *A new partition with its first file has all its rows in the log.* Not so if the transaction that made it also truncated it: PostgreSQL then
   keeps the file, and publishes no truncation of a partition. So a partition that is made and filled in one transaction costs a copy.
+- *A seed is as good as a second field of a hash.* XXH3 mixes a seed into a short text by XOR, so the ids of partitions, each seeded by itself, collided. The seeded test of looks found it.
 - *A copy harms nobody.* It starts after one step of a migration, and the next step would wait for its lock with all queries queued behind. An
   automatic copy now gives way within a look. So DDL that comes more often than a copy takes keeps it from ending, and `--copy-again` is the way on.
 - *Waiting for a lock harms nobody.* `CREATE PUBLICATION` waited behind a `CREATE INDEX CONCURRENTLY`, which then waited for its snapshot, and PostgreSQL
