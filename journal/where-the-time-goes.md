@@ -10,6 +10,11 @@ The main job had never run at its true size: 40 billion rows in 1,200 partitions
 
 150 hosts as processes, and then six machines, first showed that the programs and scripts work.
 
+## The question for the second run
+
+[Fifteen real hosts](messages-on-a-host.md) now hold most of the peak. **Do 300, when a call waits for the slowest of twenty times as many, and each gateway takes 300 replies a call?** And what do faults cost there?
+Neither the tail nor the gateways' load can be had from fewer machines.
+
 ## The answer
 
 300 hosts, six gateways of eight cores and a driver ran for 70 minutes, with all 39.9 billion rows. Each figure is one run.
