@@ -1,5 +1,7 @@
 #include "partial/code_numbers.h"
 
+#include <ranges>
+
 namespace th {
 namespace {
 
@@ -13,13 +15,14 @@ constexpr std::size_t kPieceEntries = 256;
 }  // namespace
 
 void CodeNumbers::number(const CodedTexts& texts, KeySet& keys, std::span<std::uint32_t> numbers) {
-  const std::span<const std::int64_t> codes = texts.codes;
+  const auto codes =
+      texts.codes | std::views::transform([first = texts.first_code](auto code) { return code - first; });
   const bool goes_on = texts.edition != 0 && texts.edition == edition_;
   if (!goes_on) forget();
   edition_ = texts.edition;
   entries_ = (goes_on ? entries_ : 0) + codes.size();
   if (texts.code_count > entries_ * kMostCodesForAnEntry)
-    return keys.insert([&](std::size_t entry) { return texts.text_of(codes[entry]); }, numbers);
+    return keys.insert([&](std::size_t entry) { return texts.text_of(texts.codes[entry]); }, numbers);
   by_code_.resize(texts.lasting_codes, kUnknown);
   by_code_.resize(texts.code_count, kUnknown);
 
@@ -42,7 +45,8 @@ void CodeNumbers::number(const CodedTexts& texts, KeySet& keys, std::span<std::u
       by_code[new_codes[count] = static_cast<std::uint32_t>(codes[at])] = 0;
       count += is_new;
     }
-    keys.insert([&](std::size_t at) { return texts.text_of(new_codes[at]); }, std::span(new_numbers).first(count));
+    keys.insert([&](std::size_t at) { return texts.text_of(texts.first_code + new_codes[at]); },
+                std::span(new_numbers).first(count));
     for (std::size_t at = 0; at < count; ++at) by_code[new_codes[at]] = new_numbers[at];
     for (const std::uint32_t at : entries) numbers[at] = by_code[codes[at]];
   }

@@ -63,7 +63,7 @@ void FlatTally::enter(const CodedTexts& keys) {
   const auto insert = [&](std::int64_t code) { return keys_.insert(keys.text_of(code)); };
   if (keys.codes.empty() || enter_if_few(keys.codes, insert)) return;
   by_entry_.resize(keys.codes.size());
-  code_numbers_.number(keys, keys_, by_entry_);
+  (keys.is_of_lexicon ? lexicon_numbers_ : code_numbers_).number(keys, keys_, by_entry_);
   latest_ = by_entry_.back();
 }
 
@@ -174,6 +174,7 @@ void FlatTally::retain(std::span<const std::uint32_t> numbers) {
   }
   keys_.retain(numbers);
   code_numbers_.forget();
+  lexicon_numbers_.forget();
   pair_numbers_.reset();
 }
 

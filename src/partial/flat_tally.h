@@ -103,6 +103,7 @@ class FlatTally {
   KeySet keys_;
   absl::InlinedVector<Measure, 2> measures_;
   CodeNumbers code_numbers_;
+  CodeNumbers lexicon_numbers_;  // Apart, so that the rows in memory between two blocks do not end its edition.
   std::unique_ptr<PairNumbers> pair_numbers_;  // Null until it is needed.
   bool scalar_;
   std::uint32_t latest_ = 0;  // The number of the latest entry's key.

@@ -22,6 +22,8 @@ class Lexicon : public std::enable_shared_from_this<Lexicon> {
 
   std::uint32_t codes() const { return codes_.load(std::memory_order_acquire); }
   std::uint64_t size_bytes() const;
+  // No other of this process has had it.
+  std::uint64_t edition() const { return edition_; }
   // Code c is the bytes from bounds()[c] up to bounds()[c + 1].
   const std::uint32_t* bounds() const { return bounds_; }
   const char* bytes() const { return bytes_; }
@@ -35,6 +37,9 @@ class Lexicon : public std::enable_shared_from_this<Lexicon> {
   std::shared_ptr<Notes> notes(std::uint64_t name) const;
 
  private:
+  static inline std::atomic<std::uint64_t> editions = 0;
+
+  const std::uint64_t edition_ = ++editions;
   const std::uint32_t most_text_bytes_;
   const std::uint32_t most_codes_;
   const std::unique_ptr<std::uint32_t[]> marks_;

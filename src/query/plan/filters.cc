@@ -36,6 +36,15 @@ Filters range_filters(const Column& column, Int128 low, Int128 high) {
   return filters;
 }
 
+// For a pattern such as '41%'.
+Filters prefix_filters(const Column& column, std::string_view pattern) {
+  if (pattern.size() < 2 || pattern.find_first_of("%_") != pattern.size() - 1 || pattern.back() != '%') return {};
+  const std::string prefix(pattern.substr(0, pattern.size() - 1));
+  std::string after = prefix;
+  if (static_cast<unsigned char>(after.back()++) >= 0x7f) return {};
+  return {{column.name, ge, std::vector{prefix}}, {column.name, lt, std::vector{after}}};
+}
+
 // A range of buckets as one of their times, so that `ts::date = '2026-01-31'` is a window.
 Term without_buckets(const Terms& terms, Term test) {
   while (test.op == Op::within && terms[test.args[0]].op == Op::bucket) {
@@ -69,6 +78,7 @@ Filters filters_for(const Context& context, TermId condition) {
     return {{column.name, is_flipped ? (is_negated ? le : gt) : (is_negated ? ge : lt), other.texts}};
   }
   Filters filters;
+  if (test.op == Op::like) filters = prefix_filters(column, test.texts[0]);
   if (test.op == Op::within) filters = range_filters(column, test.low.value(), test.high.value());
   if (test.op == Op::listed) {
     filters.push_back({column.name, test.list.size() + test.texts.size() == 1 ? eq : in,

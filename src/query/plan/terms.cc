@@ -97,10 +97,11 @@ Result<Term> Terms::fold(Term term) const {
   for (TermId& arg : term.args) arg = copy(arg, list, copied);
   list.push_back(std::move(term));
   Meter meter(kFoldingAllowance);
-  Evaluator<Int128> evaluator(list, meter);
+  const auto last = static_cast<TermId>(list.size() - 1);
+  Evaluator<Int128> evaluator(list, {&last, 1}, meter);
   Dictionaries dictionaries;
   TH_TRY(evaluator.run({}, 1, dictionaries));
-  const Cells<Int128> cell = evaluator[static_cast<TermId>(list.size() - 1)];
+  const Cells<Int128> cell = evaluator[last];
   const Type result = list.back().type;
   if ((*cell.flags & kOverflow) != 0) return overflow();
   if (*cell.flags != 0) return term_of({result});

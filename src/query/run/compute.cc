@@ -8,8 +8,12 @@ namespace {
 // Evaluates terms over a relation, a batch at a time.
 class Batches {
  public:
-  Batches(std::span<const Term> terms, const Relation& input, Work& work)
-      : terms_(terms), input_(input), work_(work), evaluator_(terms, work.meter()), cells_(input.columns.size()) {}
+  Batches(std::span<const Term> terms, std::span<const TermId> outputs, const Relation& input, Work& work)
+      : terms_(terms),
+        input_(input),
+        work_(work),
+        evaluator_(terms, outputs, work.meter()),
+        cells_(input.columns.size()) {}
 
   // Calls `visit(first, count)` after each.
   template <class Visit>
@@ -52,7 +56,8 @@ class Batches {
   // The codes of each column of texts follow those of the last.
   void open(Row first, Row count) {
     dictionaries_ = {};
-    for (const Term& term : terms_) {
+    for (const TermId id : evaluator_.needed()) {
+      const Term& term = terms_[id];
       if (term.op != Op::input) continue;
       const Values& column = input_[term.low.low];
       Cells<Int128>& cells = cells_[term.low.low] = {&column.cells[first], &column.flags[first]};
@@ -78,7 +83,7 @@ class Batches {
 
 Result<std::vector<Row>> rows_where(std::span<const Term> terms, TermId condition, const Relation& input, Work& work) {
   std::vector<Row> rows;
-  Batches batches(terms, input, work);
+  Batches batches(terms, {&condition, 1}, input, work);
   TH_TRY(batches.run([&](Row first, Row count) { return batches.select(condition, count, first, rows); }));
   return rows;
 }
@@ -91,7 +96,10 @@ Result<Relation> compute(const ComputePlan& plan, const Relation& input, Work& w
   }
   std::vector<Row> kept;
   if (plan.where || !computed.empty()) {
-    Batches batches(plan.terms, input, work);
+    std::vector<TermId> outputs;
+    for (const auto& [id, column] : computed) outputs.push_back(id);
+    if (plan.where) outputs.push_back(*plan.where);
+    Batches batches(plan.terms, outputs, input, work);
     TH_TRY(batches.run([&](Row first, Row count) -> Result<> {
       for (auto& [id, column] : computed) TH_TRY(batches.append(id, count, column));
       return plan.where ? batches.select(*plan.where, count, first, kept) : Result<>();

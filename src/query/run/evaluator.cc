@@ -1,12 +1,14 @@
 #include "query/run/evaluator.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "partial/column_loops.h"
 #include "query/run/calendar.h"
 #include "query/run/call_step.h"
 #include "query/run/quotient_step.h"
 #include "query/run/term_loops.h"
+#include "query/run/text_step.h"
 
 namespace th::query {
 namespace {
@@ -18,29 +20,28 @@ constexpr std::uint64_t kMostTextBytes = 64_MiB;  // Of one batch.
 
 bool is_quotient(const Term& term) { return term.type.kind == Kind::quotient; }
 
-// % stands for any characters, and _ for one.
-bool is_like(std::string_view text, std::string_view pattern) {
-  const auto after_character = [text](std::size_t at) {
-    for (++at; at < text.size() && (text[at] & 0xc0) == 0x80;) ++at;
-    return at;
-  };
-  std::size_t place = 0;
-  std::size_t retry_place = 0;  // After the last %, or zero.
-  std::size_t retry_at = 0;
-  for (std::size_t at = 0; at < text.size();) {
-    if (place < pattern.size() && pattern[place] == '%') {
-      retry_place = ++place;
-      retry_at = at;
-    } else if (place < pattern.size() && (pattern[place] == '_' || pattern[place] == text[at])) {
-      at = pattern[place++] == '_' ? after_character(at) : at + 1;
-    } else if (retry_place != 0) {
-      place = retry_place;
-      at = retry_at = after_character(retry_at);
-    } else {
-      return false;
-    }
-  }
-  return pattern.find_first_not_of('%', place) == std::string_view::npos;
+// An exact number that is divided by a constant and then rounded, as in floor(amount / 50). It needs no fraction.
+struct Scaling {
+  TermId dividend = 0;
+  std::int64_t factor = 1;
+  Int128 divisor = 1;
+};
+
+// The product of a dividend and a factor fits only for rows.
+template <class Number>
+std::optional<Scaling> scaling_of(const Term& term, std::span<const Term> terms) {
+  constexpr int kMostShift = 18;
+  if (sizeof(Number) != sizeof(std::int64_t) || term.op != Op::round || term.type.kind != Kind::exact) return {};
+  const Term& quotient = terms[term.args[0]];
+  if (quotient.op != Op::divide || !is_quotient(quotient) || term.high.low != term.type.scale) return {};
+  const Term& over = terms[quotient.args[0]];
+  const Term& under = terms[quotient.args[1]];
+  const int shift = under.type.scale + term.type.scale - over.type.scale;
+  if (over.type.kind != Kind::exact || under.type.kind != Kind::exact || under.op != Op::constant ||
+      under.low.value() <= 0 || under.low.value() > INT64_MAX || std::abs(shift) > kMostShift)
+    return {};
+  return Scaling{quotient.args[0], static_cast<std::int64_t>(power_of_ten(shift)),
+                 under.low.value() * power_of_ten(-shift)};
 }
 
 // Computes one term for one batch.
@@ -48,8 +49,8 @@ template <class Number>
 class Step {
  public:
   Step(const Term& term, std::span<const Term> terms, std::span<const Cells<Number>> cells, std::span<Number> values,
-       std::uint8_t* flags, EmittedTexts texts, Meter& meter)
-      : term_(term), values_(values), flags_(flags), texts_(texts), meter_(meter) {
+       std::uint8_t* flags)
+      : term_(term), values_(values), flags_(flags) {
     for (std::size_t at = 0; at < term.args.size(); ++at) {
       args_[at] = cells[term.args[at]];
       types_[at] = terms[term.args[at]].type;
@@ -57,7 +58,7 @@ class Step {
   }
 
   // Gives whether it may have set a flag.
-  Result<bool> run() {
+  bool run() {
     const auto& [a, b, c] = args_;
     if (has_loop(term_, types_[0])) {
       const bool has_flags = run_loop(term_, Operands<Number>{args_, types_[0], values_, flags_});
@@ -67,9 +68,7 @@ class Step {
     }
     std::transform(a.flags, a.flags + values_.size(), b.flags, flags_, std::bit_or<std::uint8_t>());
     has_flags_ = a.may_have_flags() || b.may_have_flags();
-    if (types_[0].kind == Kind::text) {
-      TH_TRY(on_texts());
-    } else if (term_.op == Op::listed) {
+    if (term_.op == Op::listed) {
       fill([&](std::size_t at) {
         return std::binary_search(term_.list.begin(), term_.list.end(), comparable(a.values[at], types_[0]));
       });
@@ -80,6 +79,14 @@ class Step {
     } else {
       on_integers(a.values, b.values);
     }
+    return has_flags_;
+  }
+
+  // The same for a term that is a Scaling.
+  bool run(const Scaling& scaling, Cells<Number> dividends) {
+    std::copy_n(dividends.flags, values_.size(), flags_);
+    has_flags_ = dividends.may_have_flags();
+    round(dividends.values, scaling.factor, scaling.divisor);
     return has_flags_;
   }
 
@@ -108,51 +115,6 @@ class Step {
     has_flags_ |= all != 0;
   }
 
-  // A test is made once for each code, or pair of codes, unless those are far more than the rows.
-  Result<> on_texts() {
-    constexpr std::uint8_t kUntested = 2;
-    const std::size_t rows = values_.size();
-    const Number* const a = args_[0].values;
-    const Number* const b = term_.args.size() == 2 ? args_[1].values : a;
-    const auto [first, count] = codes_of(a);
-    const auto [other_first, other_count] = b != a ? codes_of(b) : std::pair<std::size_t, std::size_t>(0, 1);
-    const std::size_t mask = b != a ? SIZE_MAX : 0;
-    const bool remembers = count <= 32 * rows / other_count;
-    std::vector<std::uint8_t> known(remembers ? count * other_count : 1, kUntested);
-    std::uint8_t* const results = known.data();
-    const std::uint8_t* const flags = flags_;
-    Number* const out = values_.data();
-    for (std::size_t at = 0; at < rows; ++at) {
-      out[at] = 0;
-      if (flags[at] != 0) continue;
-      const std::size_t place = (static_cast<std::size_t>(a[at]) - first) * other_count +
-                                ((static_cast<std::size_t>(b[at]) - other_first) & mask);
-      std::uint8_t& passes = results[remembers ? place : 0];
-      if (passes == kUntested || !remembers) [[unlikely]]
-        passes = TH_TRY(test_text(at)) ? 1 : 0;
-      out[at] = passes;
-    }
-    return {};
-  }
-
-  // The least of these, and how many there may be.
-  std::pair<std::size_t, std::size_t> codes_of(const Number* codes) const {
-    if constexpr (std::is_same_v<Number, std::int64_t>) {
-      const auto [least, most] = extremes_of({codes, values_.size()});
-      if (least >= 0 && least <= most && std::cmp_less(most, texts_.size())) return {least, most - least + 1};
-    }
-    return {0, std::max<std::size_t>(texts_.size(), 1)};
-  }
-
-  Result<bool> test_text(std::size_t at) {
-    const std::string_view text = texts_[static_cast<std::int64_t>(args_[0].values[at])];
-    TH_TRY(meter_.spend((text.size() + 1) * (term_.op == Op::like ? term_.texts[0].size() : 1)));
-    if (term_.op == Op::like) return is_like(text, term_.texts[0]);
-    if (term_.op == Op::listed) return std::binary_search(term_.texts.begin(), term_.texts.end(), text);
-    const std::string_view other = texts_[static_cast<std::int64_t>(args_[1].values[at])];
-    return term_.op == Op::less ? text < other : text == other;
-  }
-
   void on_reals(const Number* a, const Number* b) {
     const auto each = [&](auto compute) {
       fill([&](std::size_t at) { return cell_of(compute(real_of(a[at]), b != nullptr ? real_of(b[at]) : 0)); });
@@ -164,10 +126,6 @@ class Step {
         return flags_[at] != 0 ? 0 : cell_of(nearest_real(a[at], scale, b != nullptr ? b[at] : 1));
       });
     }
-    if (term_.op == Op::add) return each(std::plus());
-    if (term_.op == Op::subtract) return each(std::minus());
-    if (term_.op == Op::multiply) return each(std::multiplies());
-    if (term_.op == Op::divide) return each(std::divides());
     if (term_.op == Op::remainder) return each([](double x, double y) { return std::fmod(x, y); });
     const auto rounding = static_cast<Rounding>(term_.low.low);
     const auto unit = static_cast<double>(power_of_ten(static_cast<int>(term_.high.low)));
@@ -185,21 +143,43 @@ class Step {
           return b[at] == 0 ? kNull : 0;
         });
       case Op::round:
-        return round(a, power_of_ten(types_[0].scale - term_.type.scale));
+        return round(a, 1, power_of_ten(types_[0].scale - term_.type.scale));
       default:
         return on_times(a);
     }
   }
 
-  void round(const Number* a, Int128 unit) {
+  void round(const Number* a, std::int64_t factor, Int128 unit) {
     const auto rounding = static_cast<Rounding>(term_.low.low);
+    if constexpr (std::is_same_v<Number, std::int64_t>) {
+      if (std::max(magnitude_of(extremes_of({a, values_.size()}), factor), unit) < Division::kExactBelow)
+        return divide_all({factor, static_cast<std::int64_t>(unit), rounding}, {a, values_.size()}, values_.data());
+    }
     fill_checked([&](std::size_t at, Int128& result) {
-      const Int128 value = a[at];
+      const Int128 value = Int128{a[at]} * factor;
       result = rounding == Rounding::down ? floor_divide(value, unit)
                : rounding == Rounding::up ? -floor_divide(-value, unit)
                                           : (value + (value < 0 ? -unit : unit) / 2) / unit;
       return 0;
     });
+  }
+
+  // Computes one result for each period. False if they are too many.
+  template <class ResultAt>
+  bool by_table(const std::int64_t* times, Division by_periods, std::int64_t periods, ResultAt result_at) {
+    if (std::cmp_greater(periods, values_.size() / 4)) return false;
+    std::array<std::int64_t, abi::kChunkRows / 4>
+        results;  // NOLINT(*-member-init): only those of the periods are read.
+    for (std::int64_t period = 0; period < periods; ++period) {
+      const std::int64_t start = by_periods.origin + period * by_periods.divisor;
+      const Int128 result = result_at(start, start);
+      if (!fits<Number>(result, term_.type)) return false;
+      results[period] = static_cast<std::int64_t>(result);
+    }
+    by_periods.unit = 1;
+    divide_all(by_periods, {times, values_.size()}, values_.data());
+    for (std::int64_t& value : values_) value = results[value - by_periods.origin];
+    return true;
   }
 
   // Rows mostly come in order of time, so the last one's result mostly holds for the next.
@@ -218,12 +198,17 @@ class Step {
     Int128 start = -kUnbounded;
     Int128 last = 0;
     if constexpr (std::is_same_v<Number, std::int64_t>) {
-      // Often a whole batch lies in one period.
+      // Often a whole batch lies in one period, or in a few.
       const auto [least, most] = extremes_of({a, values_.size()});
       start = origin + floor_divide<Int128>(least - origin, step) * step;
       last = result_at(least, start);
       if (most < start + step && fits<Number>(last, term_.type))
         return void(std::ranges::fill(values_, static_cast<Number>(last)));
+      if (start > INT64_MIN / 2 && std::max<Int128>(most - start, step) < Division::kExactBelow) {
+        const Division by_periods{.divisor = step, .origin = static_cast<std::int64_t>(start), .unit = step};
+        if (term_.op == Op::bucket) return divide_all(by_periods, {a, values_.size()}, values_.data());
+        if (by_table(a, by_periods, (most - by_periods.origin) / step + 1, result_at)) return;
+      }
     }
     fill_checked([&](std::size_t at, Int128& result) {
       const auto time_us = static_cast<std::int64_t>(a[at]);
@@ -241,8 +226,6 @@ class Step {
   std::array<Type, 3> types_;
   const std::span<Number> values_;
   std::uint8_t* const flags_;
-  const EmittedTexts texts_;
-  Meter& meter_;
   bool has_flags_ = false;
 };
 
@@ -321,11 +304,22 @@ bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {
 }
 
 template <class Number>
-Evaluator<Number>::Evaluator(std::span<const Term> terms, Meter& meter)
-    : terms_(terms), meter_(meter), cells_(terms.size()) {
-  for (const Term& term : terms) {
+Evaluator<Number>::Evaluator(std::span<const Term> terms, std::span<const TermId> outputs, Meter& meter)
+    : terms_(terms), meter_(meter), cells_(terms.size()), calls_(terms.size()), tests_(terms.size()) {
+  std::vector<bool> is_needed(terms.size());
+  for (const TermId output : outputs) is_needed[output] = true;
+  for (auto id = static_cast<TermId>(terms.size()); id-- > 0;) {
+    if (!is_needed[id]) continue;
+    needed_.push_back(id);
+    const std::optional<Scaling> scaling = scaling_of<Number>(terms[id], terms);
+    for (const TermId arg : scaling ? std::span(&scaling->dividend, 1) : terms[id].args) is_needed[arg] = true;
+  }
+  std::ranges::reverse(needed_);
+  for (const TermId id : needed_) {
+    const Term& term = terms[id];
     if (term.op == Op::constant && term.type.kind == Kind::text) constants_.append(term.texts[0]);
-    calls_.push_back(term.op == Op::call ? std::make_unique<CallStep<Number>>(term, terms, meter) : nullptr);
+    if (term.op == Op::call) calls_[id] = std::make_unique<CallStep<Number>>(term, terms, meter);
+    if (TextStep<Number>::applies(term, terms)) tests_[id] = std::make_unique<TextStep<Number>>(term, meter);
   }
 }
 
@@ -343,10 +337,11 @@ Result<bool> Evaluator<Number>::run_call(std::size_t id, std::span<Number> value
 template <class Number>
 void Evaluator<Number>::make_room(std::size_t rows) {
   room_ = std::bit_ceil(rows);
-  const std::size_t computed = terms_.size() - std::ranges::count(terms_, Op::input, &Term::op);
+  const auto terms = needed_ | std::views::transform([this](TermId id) -> const Term& { return terms_[id]; });
+  const std::size_t computed = needed_.size() - std::ranges::count(terms, Op::input, &Term::op);
   values_ = std::make_unique_for_overwrite<Number[]>(computed * room_);
   flags_ = std::make_unique_for_overwrite<std::uint8_t[]>(computed * room_);
-  exact_.resize(std::ranges::count_if(terms_, is_quotient) * room_);
+  exact_.resize(std::ranges::count_if(terms, is_quotient) * room_);
 }
 
 template <class Number>
@@ -356,7 +351,7 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
   fractions_.clear();
   text_bytes_ = 0;
   std::uint32_t next_code = dictionaries.add(constants_);
-  for (std::size_t id = 0, used = 0, quotients = 0; id < terms_.size(); ++id) {
+  for (std::size_t used = 0, quotients = 0; const TermId id : needed_) {
     const Term& term = terms_[id];
     if (term.op == Op::input) {
       cells_[id] = inputs[term.low.low];
@@ -366,6 +361,7 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
     std::uint8_t* const flags = &flags_[std::exchange(used, used + room_)];
     if (term.args.empty() && term.texts.empty() && !has_grown) continue;
     bool has_flags = false;
+    const std::optional<Scaling> scaling = scaling_of<Number>(term, terms_);
     if (term.args.empty()) {
       const Int128 value = term.texts.empty() ? term.low.value() : next_code++;
       has_flags = term.op == Op::null || value != static_cast<Number>(value);
@@ -373,11 +369,15 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
       if (has_flags) std::fill_n(flags, room_, term.op == Op::null ? kNull : kOverflow);
     } else if (term.op == Op::call) {
       has_flags = TH_TRY(run_call(id, values, flags, dictionaries));
+    } else if (tests_[id]) {
+      has_flags = TH_TRY(tests_[id]->run(cells_, values, flags, dictionaries.texts()));
+      text_bytes_ += tests_[id]->size_bytes();
     } else {
-      has_flags = TH_TRY(Step<Number>(term, terms_, cells_, values, flags, dictionaries.texts(), meter_).run());
+      Step<Number> step(term, terms_, cells_, values, flags);
+      has_flags = scaling ? step.run(*scaling, cells_[scaling->dividend]) : step.run();
     }
     Fraction* const exact = is_quotient(term) && !term.args.empty() ? &exact_[room_ * quotients++] : nullptr;
-    if (QuotientStep<Number>::applies(term, terms_)) {
+    if (!scaling && QuotientStep<Number>::applies(term, terms_)) {
       const std::size_t longs = fractions_.long_count();
       has_flags |= QuotientStep<Number>(term, terms_, cells_, {values, flags, exact}, fractions_).run();
       TH_TRY(meter_.spend(rows * kUnitsOfAFraction + (fractions_.long_count() - longs) * kUnitsOfALongFraction));

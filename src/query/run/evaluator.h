@@ -55,19 +55,23 @@ std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows);
 
 template <class Number>
 class CallStep;
+template <class Number>
+class TextStep;
 
 // Computes terms a column at a time: for rows in 64 bits, and for groups and constants in 128. One thread.
 template <class Number>
 class Evaluator {
  public:
-  // The terms and the meter outlive it.
-  Evaluator(std::span<const Term> terms, Meter& meter);
+  // It computes only what the outputs need. The terms and the meter outlive it.
+  Evaluator(std::span<const Term> terms, std::span<const TermId> outputs, Meter& meter);
   ~Evaluator();
 
   // It adds the strings that it makes to `dictionaries`, which have those of the inputs.
   Result<> run(std::span<const Cells<Number>> inputs, std::size_t rows, Dictionaries& dictionaries);
   // Until the next run, and as long as its inputs.
   Cells<Number> operator[](TermId term) const { return cells_[term]; }
+  // In ascending order.
+  std::span<const TermId> needed() const { return needed_; }
   // What it holds for the strings of a batch.
   std::uint64_t text_bytes() const { return text_bytes_; }
 
@@ -77,6 +81,7 @@ class Evaluator {
 
   std::span<const Term> terms_;
   Meter& meter_;
+  std::vector<TermId> needed_;
   TextList constants_;
   std::vector<Cells<Number>> cells_;
   std::size_t room_ = 0;  // The rows that each computed term has in the next two, and each quotient in the third.
@@ -84,7 +89,8 @@ class Evaluator {
   std::unique_ptr<std::uint8_t[]> flags_;
   std::vector<Fraction> exact_;
   Fractions fractions_;
-  std::vector<std::unique_ptr<CallStep<Number>>> calls_;  // By term.
+  std::vector<std::unique_ptr<CallStep<Number>>> calls_;  // By term, as is the next.
+  std::vector<std::unique_ptr<TextStep<Number>>> tests_;
   std::uint64_t text_bytes_ = 0;
 };
 

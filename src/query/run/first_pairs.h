@@ -41,8 +41,8 @@ class FirstPairs {
   static std::span<const std::uint32_t> number(FlatTally& tally, std::span<const std::int64_t> keys,
                                                std::span<const std::uint16_t> entries, const EmittedTexts& texts) {
     const auto text_of = [&](std::int64_t code) { return texts[code]; };
-    tally.keys().kind() == abi::KeyKind::integer ? tally.enter(keys)
-                                                 : tally.enter(CodedTexts{keys, texts.size(), text_of});
+    const CodedTexts coded{keys, texts.size(), text_of, texts.edition(), texts.lasting_codes()};
+    tally.keys().kind() == abi::KeyKind::integer ? tally.enter(keys) : tally.enter(coded);
     return tally.numbers_of(entries, entries.size() == keys.size());
   }
 

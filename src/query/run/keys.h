@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -19,11 +20,28 @@ inline void append_key_number(std::string& key, std::int64_t number) {
   key.append(bytes.data(), bytes.size());
 }
 
+// Eight at a time, which is right unless one wraps around. Gives the end of the output.
+inline char* add_to_bytes(std::string_view bytes, std::int64_t step, char* out) {
+  constexpr std::size_t kWord = sizeof(std::uint64_t);
+  if (bytes.size() < kWord)
+    return std::ranges::transform(bytes, out, [=](char each) { return static_cast<char>(each + step); }).out;
+  const auto add_at = [=](std::size_t at) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &bytes[at], kWord);
+    word += 0x0101010101010101U * static_cast<std::uint64_t>(step);
+    std::memcpy(out + at, &word, kWord);
+  };
+  for (std::size_t at = 0; at + kWord < bytes.size(); at += kWord) add_at(at);
+  add_at(bytes.size() - kWord);
+  return out + bytes.size();
+}
+
 inline void append_key_text(std::string& key, std::string_view text) {
   const std::size_t start = key.size();
-  key += text;
-  for (char& each : std::span(key).subspan(start)) each = static_cast<char>(static_cast<unsigned char>(each) + 1);
-  key += '\0';
+  key.resize_and_overwrite(start + text.size() + 1, [&](char* bytes, std::size_t /*room*/) {
+    *add_to_bytes(text, 1, bytes + start) = '\0';
+    return start + text.size() + 1;
+  });
 }
 
 // The same with every bit flipped, so it ends with ff.
@@ -61,7 +79,10 @@ inline void skip_descending_key_text(std::string_view& key) {
 
 inline void take_key_text(std::string_view& key, std::string& out) {
   const std::string_view text = key.substr(0, key.find('\0'));
-  for (const char each : text) out += static_cast<char>(static_cast<unsigned char>(each) - 1);
+  const std::size_t start = out.size();
+  out.resize_and_overwrite(start + text.size(), [&](char* bytes, std::size_t /*room*/) {
+    return add_to_bytes(text, -1, bytes + start) - bytes;
+  });
   key.remove_prefix(std::min(key.size(), text.size() + 1));
 }
 

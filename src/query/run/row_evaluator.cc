@@ -8,7 +8,7 @@ Result<> RowEvaluator::run(std::span<const Cells<std::int64_t>> inputs, std::siz
   if (!wide_) {
     TH_TRY(narrow_.run(inputs, rows, dictionaries));
     if (!has_overflown(rows)) return {};
-    wide_ = std::make_unique<Wide>(terms_, meter_);
+    wide_ = std::make_unique<Wide>(terms_, outputs_, meter_);
   }
   return run_wide(inputs, rows, dictionaries);
 }
@@ -35,7 +35,7 @@ Result<> RowEvaluator::run_wide(std::span<const Cells<std::int64_t>> inputs, std
   std::vector<Cells<Int128>> widened;
   for (const Cells<std::int64_t>& input : inputs) {
     Int128* const values = &wide.inputs[widened.size() * rows];
-    std::copy_n(input.values, rows, values);
+    if (input.values != nullptr) std::copy_n(input.values, rows, values);
     widened.push_back({values, input.flags});
   }
   TH_TRY(wide.evaluator.run(widened, rows, dictionaries));

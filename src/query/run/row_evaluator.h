@@ -10,9 +10,10 @@ class RowEvaluator {
  public:
   // `outputs` are the terms that are asked for.
   RowEvaluator(std::span<const Term> terms, std::vector<TermId> outputs, Meter& meter)
-      : terms_(terms), outputs_(std::move(outputs)), meter_(meter), narrow_(terms, meter) {}
+      : terms_(terms), outputs_(std::move(outputs)), meter_(meter), narrow_(terms, outputs_, meter) {}
 
-  // As an Evaluator's.
+  // These are as an Evaluator's. An input that it does not need may lack values.
+  std::span<const TermId> needed() const { return narrow_.needed(); }
   Result<> run(std::span<const Cells<std::int64_t>> inputs, std::size_t rows, Dictionaries& dictionaries);
   Cells<std::int64_t> operator[](TermId output) const { return wide_ ? wide_->outputs[output] : narrow_[output]; }
 
@@ -21,7 +22,8 @@ class RowEvaluator {
 
  private:
   struct Wide {
-    Wide(std::span<const Term> terms, Meter& meter) : evaluator(terms, meter), outputs(terms.size()) {}
+    Wide(std::span<const Term> terms, std::span<const TermId> wanted, Meter& meter)
+        : evaluator(terms, wanted, meter), outputs(terms.size()) {}
 
     Evaluator<Int128> evaluator;
     std::vector<Cells<std::int64_t>> outputs;  // By term.

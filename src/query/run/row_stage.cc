@@ -1,5 +1,7 @@
 #include "query/run/row_stage.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <numeric>
 #include <queue>
@@ -8,10 +10,12 @@
 
 #include "base/contains.h"
 #include "base/memory_account.h"
+#include "query/run/composite_keys.h"
 #include "query/run/first_pairs.h"
 #include "query/run/keys.h"
 #include "query/run/prepared_rows.h"
 #include "query/run/row_evaluator.h"
+#include "query/run/term_loops.h"
 #include "query/run/text_extremes.h"
 #include "tallyhost/abi/real_sum.h"
 
@@ -59,7 +63,6 @@ std::vector<abi::ColumnType> cell_types(const RowPlan& plan) {
 
 std::vector<TermId> outputs_of(const RowPlan& plan) {
   std::set<TermId> outputs;
-  if (plan.where) outputs.insert(*plan.where);
   for (const RowPlan::Tally& tally : plan.tallies) {
     outputs.insert(tally.keys.begin(), tally.keys.end());
     for (const RowPlan::Measure measure : tally.measures) outputs.insert(measure.term);
@@ -82,6 +85,20 @@ class Arrays {
   std::size_t used_ = 0;
 };
 
+// Of a batch, from its first on. There is one.
+bool are_all(Places rows) { return rows.back() + 1U == rows.size(); }
+
+template <class Stored, class T, class Convert>
+const T* take(const Stored* values, Places rows, Arrays<T>& arrays, Convert convert) {
+  T* const out = arrays.take();
+  if (are_all(rows)) {
+    std::transform(values, values + rows.size(), out, convert);
+  } else {
+    std::ranges::transform(rows, out, [=](std::uint16_t row) { return convert(values[row]); });
+  }
+  return out;
+}
+
 class RowRun {
  public:
   RowRun(const RowPlan& plan, EmitSink& sink, const Allowance& allowance)
@@ -89,15 +106,18 @@ class RowRun {
         sink_(sink),
         budget_(allowance.budget),
         meter_(allowance),
+        condition_(plan.terms, plan.where ? std::vector{*plan.where} : std::vector<TermId>(), meter_),
         evaluator_(plan.terms, outputs_of(plan), meter_),
         types_(cell_types(plan)),
         cells_(types_.size()),
-        inputs_(types_.size()) {
+        inputs_(types_.size()),
+        first_codes_(types_.size()) {
     // A real has two limbs, and a column of Emitted has room for one a row.
     if (std::ranges::any_of(plan.tallies[0].measures, [&](auto each) { return is_real_sum(plan, each); }))
       batch_rows_ /= 2;
-    arrays_bytes_ =
-        (plan.terms.size() + plan.tallies[0].measures.size() + 2 * plan.tallies.size()) * 12 * abi::kChunkRows;
+    arrays_bytes_ = (condition_.needed().size() + evaluator_.needed().size() + plan.tallies[0].measures.size() +
+                     2 * plan.tallies.size()) *
+                    12 * abi::kChunkRows;
     arrays_bytes_ += fraction_bytes(plan.terms, abi::kChunkRows);
   }
 
@@ -122,7 +142,7 @@ class RowRun {
     std::uint64_t size_bytes = arrays_bytes_ + key_bytes + best_scores_.size() * sizeof(std::int64_t);
     for (const auto& [measure, pairs] : counted_) size_bytes += pairs.size_bytes();
     for (const auto& [tally, extremes] : extremes_) size_bytes += extremes.size_bytes();
-    size_bytes += evaluator_.further_bytes();
+    size_bytes += condition_.further_bytes() + evaluator_.further_bytes();
     if (size_bytes > budget_.memory_bytes)
       return fail(Code::budget, "memory", "the query needs more than its {} bytes of memory", budget_.memory_bytes);
     return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
@@ -132,13 +152,18 @@ class RowRun {
     numbers_.free_all();
     places_.free_all();
     indexes_.free_all();
+    flags_.free_all();
     keys_.clear();
     measures_.clear();
-    open_inputs(first, rows);
-    TH_TRY(evaluator_.run(inputs_, rows, dictionaries_));
-    TH_TRY(hold(0));
+    open_dictionaries();
     Places selected = std::span(kEveryPlace).first(rows);
-    if (plan_.where) selected = TH_TRY(keep(selected, evaluator_[*plan_.where], /*only_true=*/true));
+    if (plan_.where) {
+      TH_TRY(evaluate(condition_, first, selected));
+      selected = TH_TRY(keep(selected, condition_[*plan_.where], /*only_true=*/true));
+      if (selected.empty()) return {};
+    }
+    TH_TRY(evaluate(evaluator_, first, selected));
+    selected = std::span(kEveryPlace).first(selected.size());
     if (plan_.by_partition->best_rows != 0) selected = TH_TRY(keep_best(selected));
     if (selected.empty()) return {};
     made_keys_.clear();
@@ -161,40 +186,54 @@ class RowRun {
   }
 
   // The strings that are lent come first, as EmittedTexts wants.
-  void open_inputs(std::uint32_t first, std::uint32_t rows) {
+  void open_dictionaries() {
     dictionaries_.parts.clear();
     dictionaries_.codes = 0;
     for (const bool lent : {true, false}) {
       for (std::size_t at = 0; at < cells_.size(); ++at) {
         const CellColumn& cells = cells_[at];
-        if ((cells.edition != 0) != lent) continue;
-        inputs_[at] = {widen(cells, types_[at], first, rows),
-                       cells.nulls != nullptr ? cells.nulls + first : kNoFlags.data()};
+        if (types_[at] != abi::ColumnType::string || (cells.edition != 0) != lent) continue;
+        first_codes_[at] = std::exchange(dictionaries_.codes, dictionaries_.codes + cells.codes);
+        dictionaries_.parts.push_back({first_codes_[at], cells.bounds, cells.text, cells.edition, cells.lexicon});
       }
     }
   }
 
-  const std::int64_t* widen(const CellColumn& cells, abi::ColumnType type, std::uint32_t first, std::uint32_t rows) {
-    const auto convert = [&]<class Stored>(Stored /*kind*/, auto widened) {
-      std::int64_t* const out = numbers_.take();
-      std::ranges::transform(std::span(static_cast<const Stored*>(cells.values) + first, rows), out, widened);
-      return out;
-    };
-    switch (type) {
+  // Its results then lie side by side.
+  Result<> evaluate(RowEvaluator& evaluator, std::uint32_t first, Places rows) {
+    std::ranges::fill(inputs_, Column());
+    for (const TermId id : evaluator.needed()) {
+      if (plan_.terms[id].op != Op::input) continue;
+      const auto input = static_cast<std::size_t>(plan_.terms[id].low.low);
+      inputs_[input].values = widen(input, first, rows);
+      if (const std::uint8_t* const nulls = cells_[input].nulls)
+        inputs_[input].flags = are_all(rows) ? nulls + first : take(nulls + first, rows, flags_, std::identity());
+    }
+    TH_TRY(evaluator.run(inputs_, rows.size(), dictionaries_));
+    return hold(0);
+  }
+
+  const std::int64_t* widen(std::size_t input, std::uint32_t first, Places rows) {
+    const CellColumn& cells = cells_[input];
+    const auto from = [&]<class Stored>(Stored /*kind*/) { return static_cast<const Stored*>(cells.values) + first; };
+    switch (types_[input]) {
       case abi::ColumnType::int32:
-        return convert(std::int32_t(), std::identity());
+        return take(from(std::int32_t()), rows, numbers_, std::identity());
       case abi::ColumnType::boolean:
-        return convert(std::uint8_t(), std::identity());
-      case abi::ColumnType::float64:
-        return convert(double(), cell_of);
+        return take(from(std::uint8_t()), rows, numbers_, std::identity());
+      case abi::ColumnType::float64: {
+        if (!are_all(rows)) return take(from(double()), rows, numbers_, cell_of);
+        std::int64_t* const out = numbers_.take();
+        cells_of_reals({from(double()), rows.size()}, out);
+        return out;
+      }
       case abi::ColumnType::string: {
-        const std::uint32_t base = std::exchange(dictionaries_.codes, dictionaries_.codes + cells.codes);
-        dictionaries_.parts.push_back({base, cells.bounds, cells.text, cells.edition, cells.lexicon});
-        const auto shifted = [base](std::uint32_t code) { return base + code; };
-        return cells.has_wide_codes() ? convert(std::uint32_t(), shifted) : convert(std::uint16_t(), shifted);
+        const auto shifted = [base = first_codes_[input]](std::uint32_t code) { return base + code; };
+        return cells.has_wide_codes() ? take(from(std::uint32_t()), rows, numbers_, shifted)
+                                      : take(from(std::uint16_t()), rows, numbers_, shifted);
       }
       default:
-        return static_cast<const std::int64_t*>(cells.values) + first;
+        return are_all(rows) ? from(std::int64_t()) : take(from(std::int64_t()), rows, numbers_, std::identity());
     }
   }
 
@@ -210,7 +249,7 @@ class RowRun {
       flags |= column.flags[row];
     }
     if ((flags & kOverflow) != 0) return overflow();
-    return Places(kept, count);
+    return count == rows.size() ? rows : Places(kept, count);
   }
 
   // Leaves out rows that enough others have beaten, before their keys are made.
@@ -309,77 +348,42 @@ class RowRun {
     return std::span(out, rows.size());
   }
 
-  // For each of the rows, the place of an earlier one with the same cells in these terms if that is easily found, and
-  // else its own.
-  Places find_repeats(std::span<const TermId> terms, Places rows) {
-    constexpr int kSlotBits = 10;
-    constexpr std::uint64_t kMixer = 0x9e3779b97f4a7c15;
-    std::array<std::uint64_t, abi::kChunkRows> hashes;  // NOLINT(*-member-init): only those of the rows are set.
-    std::fill_n(hashes.begin(), rows.size(), 0);
-    for (const TermId id : terms) {
-      const std::int64_t* const values = evaluator_[id].values;
-      for (std::size_t at = 0; at < rows.size(); ++at)
-        hashes[at] = (std::rotl(hashes[at], kSlotBits) ^ static_cast<std::uint64_t>(values[rows[at]])) * kMixer;
+  Result<std::span<const std::int64_t>> composite_keys(const RowPlan::Tally& tally, Places rows) {
+    const bool follows_group = &tally != plan_.tallies.data() && tally.keys.size() == 1;
+    absl::InlinedVector<CompositeKeys::Part, 8> parts;
+    for (const RowPlan::Tally* const each : {follows_group ? plan_.tallies.data() : nullptr, &tally}) {
+      for (const TermId id : each != nullptr ? std::span(each->keys) : std::span<const TermId>())
+        parts.push_back({&plan_.terms[id], evaluator_[id],
+                         contains(plan_.by_partition->descending, static_cast<std::uint32_t>(parts.size()))});
     }
-    std::array<std::uint16_t, 1 << kSlotBits> firsts{};
-    std::uint16_t* const repeated = places_.take();
-    for (std::size_t at = 0; at < rows.size(); ++at) {
-      std::uint16_t& first = firsts[hashes[at] >> (64 - kSlotBits)];
-      repeated[at] = first = hashes[first] == hashes[at] ? first : static_cast<std::uint16_t>(at);
-    }
-    for (const TermId id : terms) {
-      const Column column = evaluator_[id];
-      for (std::size_t at = 0; at < rows.size(); ++at) {
-        const std::uint16_t other = rows[repeated[at]];
-        if (column.values[rows[at]] != column.values[other] || column.flags[rows[at]] != column.flags[other])
-          repeated[at] = static_cast<std::uint16_t>(at);
-      }
-    }
-    return {repeated, rows.size()};
+    std::int64_t* const codes = numbers_.take();
+    TH_TRY(CompositeKeys(parts, follows_group, dictionaries_.texts())
+               .spell(rows, made_keys_, codes, [this](std::size_t key_bytes) { return hold(key_bytes); }));
+    TH_TRY(meter_.spend(made_keys_.bytes().size()));
+    return std::span(codes, rows.size());
   }
 
-  // Rows that repeat a key share its code, so it is mostly made and looked up once in a batch.
-  Result<std::span<const std::int64_t>> composite_keys(const RowPlan::Tally& tally, Places rows) {
-    const EmittedTexts texts = dictionaries_.texts();
-    std::int64_t* const out = numbers_.take();
-    std::string& bytes = made_keys_.bytes();
-    const bool follows_group = &tally != plan_.tallies.data() && tally.keys.size() == 1;
-    std::vector<TermId> parts = follows_group ? plan_.tallies[0].keys : std::vector<TermId>();
-    parts.insert(parts.end(), tally.keys.begin(), tally.keys.end());
-    const Places repeated = find_repeats(parts, rows);
-    std::string group;
-    for (std::size_t at = 0; const std::uint16_t row : rows) {
-      if (repeated[at] != at) {
-        out[at] = out[repeated[at]];
-        ++at;
-        continue;
-      }
-      const std::size_t start = bytes.size();
-      for (const TermId& id : parts) {
-        if (follows_group && &id == &parts.back()) {
-          group.assign(bytes, start);
-          bytes.resize(start);
-          append_key_part(bytes, group);
-        }
-        const Term& term = plan_.terms[id];
-        const std::uint8_t flags = evaluator_[id].flags[row];
-        const std::int64_t value = comparable(evaluator_[id].values[row], term.type);
-        if ((flags & kOverflow) != 0) return overflow();
-        if (term.nullable) bytes += flags != 0 ? kNullKey[0] : '\0';
-        if (flags != 0) continue;
-        term.type.kind != Kind::text ? append_key_number(bytes, value)
-        : contains(plan_.by_partition->descending, static_cast<std::uint32_t>(&id - parts.data()))
-            ? append_descending_key_text(bytes, texts[value])
-            : append_key_text(bytes, texts[value]);
-      }
-      out[at++] = texts.size() + made_keys_.end_text();
-      if (bytes.capacity() > kUnleasedBytes) TH_TRY(hold(bytes.capacity()));
-      TH_TRY(meter_.spend(bytes.size() - start));
+  // A count or an exact sum may as well add a zero for a null. Unless those are nearly all, that is the faster.
+  std::optional<EmittedValues> with_zeros(RowPlan::Measure measure, Places rows) {
+    constexpr std::size_t kSparseOneIn = 16;
+    const Column column = evaluator_[measure.term];
+    if (measure.fold > Fold::sum || is_real_sum(plan_, measure) || !column.may_have_flags() ||
+        rows.data() != kEveryPlace.data() || !plan_.by_partition->counted_once.empty())
+      return std::nullopt;
+    std::uint16_t valued = 0;
+    std::uint8_t all_flags = 0;
+    for (const std::uint8_t flags : std::span(column.flags, rows.size())) {
+      valued += flags == 0 ? 1 : 0;
+      all_flags |= flags;
     }
-    return std::span(out, rows.size());
+    if ((all_flags & kOverflow) != 0 || valued * kSparseOneIn < rows.size()) return std::nullopt;
+    const std::span values(numbers_.take(), rows.size());
+    zero_flagged({measure.fold == Fold::count ? kOnes.data() : column.values, column.flags}, values);
+    return EmittedValues{values, rows};
   }
 
   Result<EmittedValues> values_of(RowPlan::Measure measure, Places rows) {
+    if (const std::optional<EmittedValues> all = with_zeros(measure, rows)) return *all;
     const Column column = evaluator_[measure.term];
     const Places valued = TH_TRY(keep(rows, column, /*only_true=*/false));
     const Places entries = places_among(rows, valued);
@@ -415,7 +419,8 @@ class RowRun {
   EmitSink& sink_;
   const abi::Budget& budget_;
   Meter meter_;
-  RowEvaluator evaluator_;
+  RowEvaluator condition_;
+  RowEvaluator evaluator_;  // For the rows that pass.
   std::uint32_t batch_rows_ = abi::kChunkRows;
   std::uint64_t arrays_bytes_ = 0;
   MemoryAccount::Lease lease_;
@@ -427,11 +432,13 @@ class RowRun {
 
   // Of the current batch.
   std::vector<Column> inputs_;
+  std::vector<std::uint32_t> first_codes_;  // Of those that are texts.
   Dictionaries dictionaries_;
   TextList made_keys_;  // Their codes follow all others, and the first is the key of a null.
   Arrays<std::int64_t> numbers_;
   Arrays<std::uint16_t> places_;
   Arrays<std::int32_t> indexes_;
+  Arrays<std::uint8_t> flags_;
   std::vector<std::span<const std::int64_t>> keys_;
   std::vector<EmittedValues> measures_;
 };

@@ -55,15 +55,15 @@ constexpr Int128 power_of_ten(int digits) {
 
 // An integer that compares as the number does in SQL: both zeros are one, and NaN is equal to itself and above all.
 inline std::int64_t ordered(double number) {
-  if (std::isnan(number)) return INT64_MAX;
-  const auto magnitude = std::bit_cast<std::int64_t>(std::fabs(number));
-  return number < 0 ? -magnitude : magnitude;
+  const auto bits = std::bit_cast<std::int64_t>(number);
+  const std::int64_t magnitude = bits & INT64_MAX;
+  return std::isnan(number) ? INT64_MAX : bits < 0 ? -magnitude : magnitude;
 }
 // A float keeps the sign of a zero wherever it is carried, as a division shows it. Comparisons and hashes pass over the
 // sign. What stands for several values, as a group's key or a minimum does, has lost it, so their order does not count.
 inline constexpr std::int64_t kNegativeZero = INT64_MIN;
 inline std::int64_t cell_of(double number) {
-  return number == 0 && std::signbit(number) ? kNegativeZero : ordered(number);
+  return std::bit_cast<std::int64_t>(number) == kNegativeZero ? kNegativeZero : ordered(number);
 }
 // From cell_of() to ordered(), for whatever compares or groups a value.
 template <class Number>
@@ -73,9 +73,9 @@ Number comparable(Number cell, Type type) {
 // The exact value of a quotient has only one zero.
 inline Int128 printable(Int128 cell, Type type) { return type.kind == Kind::quotient ? comparable(cell, type) : cell; }
 inline double real_of(Int128 value) {
-  if (value == kNegativeZero) return -0.0;
-  const auto magnitude = std::bit_cast<double>(static_cast<std::uint64_t>(value < 0 ? -value : value));
-  return value < 0 ? -magnitude : magnitude;
+  constexpr std::uint64_t kSign = std::uint64_t{1} << 63;
+  const auto bits = static_cast<std::uint64_t>(value);
+  return std::bit_cast<double>((bits & kSign) != 0 ? -bits | kSign : bits);
 }
 
 // Unless it says otherwise, an operation is null if one of its arguments is.

@@ -53,6 +53,16 @@ bool compute_checked(Type type, const Operands<Number>& of, Overflows overflows)
 }
 
 template <class Number>
+void compute_reals(Op op, const Number* a, const Number* b, std::span<Number> out) {
+  const auto each = [=](auto compute) {
+    fill(out.data(), out.size(), [=](auto at) { return cell_of(compute(real_of(a[at]), real_of(b[at]))); });
+  };
+  if (op == Op::add) return each(std::plus());
+  if (op == Op::subtract) return each(std::minus());
+  op == Op::multiply ? each(std::multiplies()) : each(std::divides());
+}
+
+template <class Number>
 void join(Cells<Number> a, Cells<Number> b, Number decisive, const Operands<Number>& of, bool has_flags) {
   Number* const values = of.values.data();
   const auto decides = [=](Cells<Number> one, std::size_t at) {
@@ -83,6 +93,11 @@ bool run_any(const Term& term, const Operands<Number>& of) {
   const Cells<Number> b = of.args[1];
   const bool has_flags = a.may_have_flags() || b.may_have_flags() || of.args[2].may_have_flags();
   const std::size_t rows = of.values.size();
+  if (term.op >= Op::add && term.op <= Op::divide && of.first.is_float()) {
+    compute_reals(term.op, a.values, b.values, of.values);
+    if (has_flags) fill(of.flags, rows, [=](auto at) { return a.flags[at] | b.flags[at]; });
+    return has_flags;
+  }
   switch (term.op) {
     case Op::add:
       return compute_checked(term.type, of,
@@ -117,6 +132,40 @@ bool run_any(const Term& term, const Operands<Number>& of) {
 
 bool run_narrow(const Term& term, const Operands<std::int64_t>& operands) { return run_any(term, operands); }
 
+void cells_of_reals_loop(std::span<const double> reals, std::int64_t* out) {
+  fill(out, reals.size(), [=](auto at) { return cell_of(reals[at]); });
+}
+
+void test_codes_loop(std::span<const std::int64_t> codes, std::int64_t first, std::uint64_t mask, std::int64_t* out) {
+  fill(out, codes.size(), [=](auto at) { return mask >> (codes[at] - first) & 1; });
+}
+
+void zero_flagged_loop(Cells<std::int64_t> cells, std::span<std::int64_t> out) {
+  fill(out.data(), out.size(), [=](auto at) { return cells.values[at] & -std::int64_t{cells.flags[at] == 0}; });
+}
+
+void divide_all_loop(const Division& division, std::span<const std::int64_t> values, std::int64_t* out) {
+  const Division by = division;
+  const std::int64_t half = by.rounding == Rounding::nearest ? by.divisor / 2 : 0;
+  const std::int64_t rise = by.rounding == Rounding::up ? by.divisor - 1 : half;
+  const std::int64_t fall = by.rounding == Rounding::down ? by.divisor - 1 : half;
+  fill(out, values.size(), [=](auto at) {
+    const std::int64_t over = values[at] * by.factor - by.origin;
+    const double quotient = static_cast<double>(over < 0 ? over - fall : over + rise) / static_cast<double>(by.divisor);
+    return by.origin + static_cast<std::int64_t>(quotient) * by.unit;
+  });
+}
+
+void append_digits_loop(const Digits& digits, Cells<std::int64_t> cells, std::span<std::uint16_t> numbers) {
+  const auto [least, shift, values, base] = digits;
+  std::uint16_t* HWY_RESTRICT const out = numbers.data();
+  for (std::size_t at = 0; at < numbers.size(); ++at) {
+    const auto digit = static_cast<std::uint16_t>((cells.values[at] - least) >> shift);
+    out[at] =
+        static_cast<std::uint16_t>(out[at] * base + (cells.flags[at] == 0 ? digit : values + cells.flags[at] - 1));
+  }
+}
+
 }  // namespace th::query::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -125,12 +174,18 @@ namespace th::query {
 namespace {
 
 HWY_EXPORT(run_narrow);
+HWY_EXPORT(cells_of_reals_loop);
+HWY_EXPORT(test_codes_loop);
+HWY_EXPORT(zero_flagged_loop);
+HWY_EXPORT(divide_all_loop);
+HWY_EXPORT(append_digits_loop);
 
 }  // namespace
 
 bool has_loop(const Term& term, Type first) {
   using enum Op;
-  if (term.op == add || term.op == subtract || term.op == multiply) return !term.type.is_float() && !first.is_float();
+  if (term.op >= add && term.op <= divide && first.is_float()) return term.type.is_float();
+  if (term.op == add || term.op == subtract || term.op == multiply) return !term.type.is_float();
   if (term.op == within || term.op == negation || term.op == less || term.op == equal) return first.kind != Kind::text;
   return term.op == is_null || term.op == all || term.op == any || term.op == coalesce || term.op == choose;
 }
@@ -141,6 +196,26 @@ bool run_loop(const Term& term, const Operands<std::int64_t>& operands) {
 
 bool run_loop(const Term& term, const Operands<Int128>& operands) {
   return HWY_STATIC_DISPATCH(run_any)(term, operands);
+}
+
+void cells_of_reals(std::span<const double> reals, std::int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(cells_of_reals_loop)(reals, out);
+}
+
+void test_codes(std::span<const std::int64_t> codes, std::int64_t first, std::uint64_t mask, std::int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(test_codes_loop)(codes, first, mask, out);
+}
+
+void zero_flagged(Cells<std::int64_t> cells, std::span<std::int64_t> out) {
+  HWY_DYNAMIC_DISPATCH(zero_flagged_loop)(cells, out);
+}
+
+void divide_all(const Division& division, std::span<const std::int64_t> values, std::int64_t* out) {
+  HWY_DYNAMIC_DISPATCH(divide_all_loop)(division, values, out);
+}
+
+void append_digits(const Digits& digits, Cells<std::int64_t> cells, std::span<std::uint16_t> numbers) {
+  HWY_DYNAMIC_DISPATCH(append_digits_loop)(digits, cells, numbers);
 }
 
 }  // namespace th::query

@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "base/ensure.h"
+#include "partial/column_loops.h"
+#include "partial/lexicon.h"
 
 namespace th {
 namespace {
@@ -41,6 +43,15 @@ void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, s
 void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts) {
   if (tally.keys().kind() == abi::KeyKind::integer) return tally.enter(keys);
   const auto text_of = [&](std::int64_t code) { return texts[code]; };
+  const EmittedTexts::Dictionary* const holder = keys.empty() ? nullptr : texts.holder_of(keys.front());
+  if (holder != nullptr && holder->lexicon != nullptr) {
+    const auto [lowest, highest] = extremes_of(keys);
+    if (lowest >= holder->first_code && texts.holder_of(highest) == holder) {
+      const std::uint32_t codes = holder->lexicon->codes();
+      return tally.enter(CodedTexts{keys, codes, text_of, holder->lexicon->edition(), codes, holder->first_code,
+                                    /*is_of_lexicon=*/true});
+    }
+  }
   tally.enter(CodedTexts{keys, texts.size(), text_of, texts.edition(), texts.lasting_codes()});
 }
 
