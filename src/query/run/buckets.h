@@ -24,13 +24,41 @@ class Buckets {
 
   // Safe on any list.
   Bucket of(std::int64_t group, std::int64_t value) const {
-    std::size_t after = 0;
-    for (std::size_t count = segments_.size() / 3; count > 0;) {
-      const std::size_t middle = after + count / 2;
-      const bool is_passed = std::pair(segments_[3 * middle], segments_[3 * middle + 1]) <= std::pair(group, value);
-      after = is_passed ? middle + 1 : after;
-      count = is_passed ? (count - 1) / 2 : count / 2;
+    return at(segments_passed<1>(&group, &value)[0], group, value);
+  }
+
+  void replace_by_least(const std::int64_t* groups, std::span<std::int64_t> values) const {
+    constexpr std::size_t kAtOnce = 8;
+    std::size_t row = 0;
+    for (; row + kAtOnce <= values.size(); row += kAtOnce) {
+      for (std::size_t own = row; const std::size_t after : segments_passed<kAtOnce>(&groups[row], &values[row])) {
+        values[own] = at(after, groups[own], values[own]).least;
+        ++own;
+      }
     }
+    for (; row < values.size(); ++row) values[row] = of(groups[row], values[row]).least;
+  }
+
+ private:
+  static Int128 place_of(std::int64_t group, std::int64_t value) {
+    return Int128{group} << 64 | static_cast<std::uint64_t>(value ^ INT64_MIN);
+  }
+
+  // Binary searches without branches, whose loads overlap.
+  template <std::size_t kCount>
+  std::array<std::size_t, kCount> segments_passed(const std::int64_t* groups, const std::int64_t* values) const {
+    std::array<std::size_t, kCount> after{};
+    for (std::size_t left = segments_.size() / 3; left > 0; left /= 2) {
+      const std::size_t step = left - left / 2;
+      for (std::size_t own = 0; own < kCount; ++own) {
+        const std::int64_t* const segment = &segments_[3 * (after[own] + step - 1)];
+        after[own] += step * std::size_t{place_of(segment[0], segment[1]) <= place_of(groups[own], values[own])};
+      }
+    }
+    return after;
+  }
+
+  Bucket at(std::size_t after, std::int64_t group, std::int64_t value) const {
     const bool is_listed = after > 0 && segments_[3 * after - 3] == group;
     const std::int64_t start = is_listed ? segments_[3 * after - 2] : INT64_MIN;
     std::int64_t bits = is_listed ? segments_[3 * after - 1] : kUsual;
@@ -39,7 +67,6 @@ class Buckets {
     return {std::max(start, value >> bits << bits), bits};
   }
 
- private:
   std::int64_t usual_bits(std::int64_t value) const {
     constexpr int kKeptBits = 5;
     constexpr int kBitsOfTwelveDays = 40;

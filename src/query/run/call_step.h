@@ -22,6 +22,9 @@ class CallStep {
   Result<bool> run(std::span<const Cells<Number>> cells, std::span<Number> values, std::uint8_t* flags,
                    Dictionaries& dictionaries) {
     for (std::size_t place = 0; place < term_.args.size(); ++place) args_[place] = cells[term_.args[place]];
+    if constexpr (std::is_same_v<Number, std::int64_t>) {
+      if (call_.has_loop()) return run_loop(values, flags);
+    }
     made_.clear();
     const EmittedTexts texts = dictionaries.texts();
     const bool by_code = varying_.size() == 1 && is_text_[varying_[0]] && texts.size() <= 32 * values.size();
@@ -49,6 +52,13 @@ class CallStep {
 
  private:
   static constexpr std::uint16_t kNoRow = UINT16_MAX;
+
+  Result<bool> run_loop(std::span<std::int64_t> values, std::uint8_t* flags) {
+    TH_TRY(meter_.spend(values.size() * call_.cost({})));
+    std::transform(args_[0].flags, args_[0].flags + values.size(), args_[1].flags, flags, std::bit_or<std::uint8_t>());
+    call_.run_loop(args_[0].values, args_[1].values, values);
+    return args_[0].may_have_flags() || args_[1].may_have_flags();
+  }
 
   bool are_equal(std::size_t a, std::size_t b) const {
     return std::ranges::all_of(varying_, [&](auto place) { return args_[place].values[a] == args_[place].values[b]; });

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/civil_time.h>
 #include <re2/re2.h>
+
+#define XXH_INLINE_ALL
 #include <xxhash.h>
 
 #include "ingest/formats/bad_input.h"
@@ -201,6 +203,16 @@ std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) 
   if (function_ <= matches) return measure(args[0].text, args[1].text);
   const bool fits = expression_ ? append_matched(out, args[0].text) : append_text(out, function_, args);
   return fits ? std::optional<Int128>(0) : std::nullopt;
+}
+
+void Call::run_loop(const std::int64_t* first, const std::int64_t* second, std::span<std::int64_t> out) const {
+  const Type type = first_;
+  if (function_ == hash) {
+    for (std::size_t at = 0; at < out.size(); ++at) out[at] = hash_of({first[at]}, type, second[at]);
+    return;
+  }
+  std::ranges::transform(std::span(first, out.size()), out.begin(), [=](auto cell) { return comparable(cell, type); });
+  Buckets(term_.list, type).replace_by_least(second, out);
 }
 
 std::uint64_t Call::cost(const Arguments& args) const {

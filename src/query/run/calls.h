@@ -117,6 +117,11 @@ class Call {
 
   // A string is appended to `out`, and gives zero. Nothing if the function cannot take these values.
   std::optional<Int128> operator()(const Arguments& args, std::string& out);
+  // Those that every row of a percentile goes through also take a column at a time. They have a result for any cells.
+  bool has_loop() const {
+    return (function_ == Function::hash || function_ == Function::bucket) && first_.kind != Kind::text;
+  }
+  void run_loop(const std::int64_t* first, const std::int64_t* second, std::span<std::int64_t> out) const;
   // At most, in a Meter's units.
   std::uint64_t cost(const Arguments& args) const;
 

@@ -96,7 +96,8 @@ Result<> CompositeKeys::spell(Places rows, TextList& made, std::int64_t* codes,
   std::fill_n(by_slot.begin(), count, kNoCode);
   const std::int64_t first_code = texts_.size() + made.size();
   std::string& bytes = made.bytes();
-  for (std::uint16_t at = 0, next_code = 0; at < rows.size(); ++at) {
+  std::uint16_t next_code = 0;
+  for (std::size_t at = 0; at < rows.size(); ++at) {
     std::uint16_t& code = by_slot[slots[at]];
     if (code == kNoCode) {
       const std::size_t capacity = bytes.capacity();

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/contains.h"
+#include "partial/text_index.h"
 #include "query/run/folds.h"
 #include "query/run/keys.h"
 #include "tallyhost/abi/rank.h"
@@ -120,15 +121,23 @@ class GroupReader {
   Result<Values> read_census(const StagePlan::Aggregate& aggregate) {
     const Type type = rows_.terms[rows_.tallies[aggregate.tally].keys.back()].type;
     Values values = TH_TRY(work_.new_column(aggregate.fold == Fold::count ? Type() : type, groups_));
-    absl::flat_hash_map<std::string_view, Int128> by_name;
-    for (Row row = 0; !partial_.empty() && row < partial_[aggregate.tally].size(); ++row) {
-      const abi::TallyView& census = partial_[aggregate.tally];
-      by_name[keys_.empty() ? "" : census.bytes_key(row)] = census.columns[aggregate.measure].values.wide(row).value();
+    values.cells.resize(groups_);
+    values.flags.resize(groups_);
+    if (partial_.empty()) return values;
+    const abi::TallyView& census = partial_[aggregate.tally];
+    std::vector<Row> group_of(census.size());
+    if (!keys_.empty()) {
+      TextIndex names;
+      for (Row group = 0; group < groups_; ++group) {
+        text_.clear();
+        append_key_part(text_, partial_[0].bytes_key(group));
+        names.append(text_, std::array{static_cast<std::uint32_t>(text_.size())});
+      }
+      names.find([&](std::size_t row) { return census.bytes_key(row); }, group_of);
     }
-    for (Row group = 0; group < groups_; ++group) {
-      text_.clear();
-      if (!keys_.empty()) append_key_part(text_, partial_[0].bytes_key(group));
-      values.append(by_name.contains(text_) ? by_name.at(text_) : 0);
+    for (Row row = 0; row < census.size(); ++row) {
+      if (group_of[row] < groups_)
+        values.cells[group_of[row]] = census.columns[aggregate.measure].values.wide(row).value();
     }
     return values;
   }

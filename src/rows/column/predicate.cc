@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "partial/lexicon.h"
 #include "rows/column/kernels.h"
 
 namespace th::rows {
@@ -139,7 +140,26 @@ Range Predicate::bounds() {
   return numbers_.empty() ? Range() : Range{numbers_.front(), numbers_.back()};
 }
 
+// Only once enough rows have come to pay for clearing `by_code_`.
+bool Predicate::remembers(const Lexicon* lexicon, Run run) {
+  constexpr std::uint64_t kMostCodesForARow = 16;
+  if (lexicon == nullptr || (lexicon_rows_ += run.size()) * kMostCodesForARow < lexicon->codes()) return false;
+  if (std::exchange(edition_, lexicon->edition()) != lexicon->edition()) {
+    by_code_.clear();
+    lexicon_rows_ = 0;
+  }
+  by_code_.resize(lexicon->codes());
+  return true;
+}
+
 void Predicate::keep_texts(const ColumnView& column, Run run, std::uint64_t* mask) {
+  if (column.own_codes && remembers(column.lexicon, run)) {
+    return keep_if(run.size(), mask, [&](std::uint32_t at) {
+      std::optional<bool>& known = by_code_[column.values[run.begin + at]];
+      if (!known) known = passes(column.text_at(run.begin + at));
+      return *known;
+    });
+  }
   if (column.own_codes) {
     return keep_if(run.size(), mask, [&](std::uint32_t at) { return passes(column.text_at(run.begin + at)); });
   }

@@ -54,6 +54,7 @@ class Predicate {
   void prepare_numbers(std::span<const Range> equals, Range all);
   bool passes(std::string_view text) const;
   void test_new_codes();
+  bool remembers(const Lexicon* lexicon, Run run);
   void keep_texts(const ColumnView& column, Run run, std::uint64_t* mask);
 
   std::uint32_t position_;
@@ -65,6 +66,10 @@ class Predicate {
   const SharedDictionary* dictionary_;
   std::uint32_t tested_codes_ = 0;
   std::bitset<SharedDictionary::kMaxCodes> passing_codes_;
+  // Of the last lexicon that a column has had.
+  std::uint64_t edition_ = 0;
+  std::uint64_t lexicon_rows_ = 0;
+  std::vector<std::optional<bool>> by_code_;
 };
 
 }  // namespace th::rows
