@@ -205,7 +205,9 @@ void Keeper::look() {
       Kept& kept = kept_[{partition, id}];
       const bool follows_blocks = leads(partition) || coming_.contains(partition);
       kept.note_blocks(*table->layout, env_.limits.block_rows);
-      if (!kept.is_warm_for(families) || (follows_blocks && kept.layout.lock() != table->layout)) kept.is_due = true;
+      // Rows that come out of order are rewritten several times, so a follower's new blocks wait for its next check.
+      const bool has_changed = follows_blocks && kept.layout.lock() != table->layout;
+      if (kept.made_for != families.signature || has_changed) kept.is_due = true;
     }
   }
   for (auto& [name, kept] : kept_) {
