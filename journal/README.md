@@ -40,6 +40,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [tops-across-hosts.md](tops-across-hosts.md) | how often 50 hosts need a later round for a top, and what now spares it | Replaced by [watched-keys.md](watched-keys.md); the code is in 8646e1e2 |
 | [stored-sums.md](stored-sums.md) | prefix sums that are used where they lie | Current |
 | [one-read-path.md](one-read-path.md) | deleting the slices, what had to stay, and sums during an upgrade | Current |
+| [sums-of-churning-blocks.md](sums-of-churning-blocks.md) | what a follower makes while its blocks are still being sorted | Current |
 | [recent-rows.md](recent-rows.md) | one copy of recent rows for a host with many small partitions | Current |
 | [watched-keys.md](watched-keys.md) | proving tops from one list of keys and hashed buckets | Current |
 | [large-tallies.md](large-tallies.md) | stored sums for flat tops and other rankings that no bound proves | Current |
