@@ -226,7 +226,7 @@ TEST(OrderRunner, GivesWhatAScanGivesForTiesAndExtremes) {
       if (host.random().chance(0.3)) host.erase(host.clock() - 1 - host.below(kSpan));
       host.world().run_for(host.random().chance(0.1) ? 3s : 1ms);
       const Job job = Host::job_for(kTested[seed % kTested.size()], random_window(host));
-      reused += host.expect_same_with_runner(job, host.versions()).cached_rows > 0 ? 1 : 0;
+      reused += spared_rows(host.expect_same_with_runner(job, host.versions())) > 0 ? 1 : 0;
     }
   }
   EXPECT_GT(reused, 100);
