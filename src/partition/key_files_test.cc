@@ -287,6 +287,33 @@ TEST_F(KeyFilesTest, AColumnJoinsTheFilesOnceItIsRead) {
   EXPECT_LE(block_reads([&] { expect_scan(amounts, key(2)); }), kReadsOfNewBlocks);
 }
 
+TEST_F(KeyFilesTest, OlderBlocksAreCopiedOnlyOnceAScanReachesThem) {
+  for (const std::string& path : key_files()) ASSERT_TRUE(host.disk().files().remove(path));
+  world.limits().scrub_bytes_per_s = 1;
+  boot();
+  const ScanSpec recent{kTable, {kNote}, {{kTime, abi::Compare::ge, std::vector{now - 20 * kBlockRows}}}};
+  for (int start = 0; start < 3; ++start, boot()) {
+    expect_scan(recent, key(1));
+    world.run_for(2s);
+    EXPECT_EQ(key_files().size(), 1);
+    EXPECT_LE(block_reads([&] { expect_scan(recent, key(2)); }), kReadsOfNewBlocks + 2);
+  }
+  expect_scan(notes, key(1));
+  world.run_for(2s);
+  EXPECT_LE(block_reads([&] { expect_scan(notes, key(2)); }), kReadsOfNewBlocks);
+}
+
+TEST_F(KeyFilesTest, ANarrowColumnIsInTheFilesBeforeAScanFiltersByIt) {
+  for (const std::string& path : key_files()) ASSERT_TRUE(host.disk().files().remove(path));
+  boot();
+  expect_scan(notes, key(1));
+  world.run_for(2s);
+  const auto files = key_files();
+  expect_scan({kTable, {kNote}, {{kAmount, abi::Compare::ge, std::vector<std::int64_t>{100}}}}, key(1));
+  world.run_for(2s);
+  EXPECT_EQ(key_files(), files);
+}
+
 TEST_F(KeyFilesTest, DeletedRowsLeaveTheFilesWithTheScrub) {
   write({{"lonely", now++, "secret", std::int64_t{0}}});
   for (int block = 0; block < 40; ++block) add_block();

@@ -1,11 +1,13 @@
 #include "rows/index/key_file_maker.h"
 
 #include <numeric>
+#include <ranges>
 
 #include "base/background.h"
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
+#include "rows/block/block_reader.h"
 #include "rows/column/numbering.h"
 
 namespace th::rows {
@@ -32,6 +34,30 @@ constexpr std::uint64_t kMostBytesForARow = 16;
 bool are_few(std::span<const std::string_view> texts) {
   return texts.size() <= KeyFile::kMostTexts && std::transform_reduce(texts.begin(), texts.end(), 0UZ, std::plus(),
                                                                       std::ranges::size) <= SharedDictionary::kMaxBytes;
+}
+
+// Each column that scans name later has all files made again. Those are mostly narrow ones, by which they filter, so a
+// file takes the narrowest at once: so many of them, with up to so many bytes a row in all.
+constexpr std::size_t kMostLikelyFilters = 4;
+constexpr std::uint64_t kMostBytesOfLikelyFilters = 3;
+
+Result<> add_likely_filters(const Block& block, const Shape& shape, std::uint32_t key_position,
+                            std::vector<std::uint32_t>& positions) {
+  std::vector<std::pair<std::uint64_t, std::uint32_t>> by_size;
+  BlockReader reader(block);
+  for (std::uint32_t position = 0; position < block.summary().columns; ++position) {
+    if (position != key_position && position != shape.order && !contains(shape.primary_key, position))
+      by_size.emplace_back(TH_TRY(reader.read_column(position)).size(), position);
+  }
+  std::ranges::sort(by_size);
+  std::uint64_t all_bytes = 0;
+  for (const auto& [size_bytes, position] : by_size | std::views::take(kMostLikelyFilters)) {
+    if ((all_bytes += size_bytes) > kMostBytesOfLikelyFilters * block.summary().rows) break;
+    const ColumnType type = shape.type(position);
+    if (type == ColumnType::string && !are_few(TH_TRY(block.read_column(position, type)).texts)) continue;
+    if (!contains(positions, position)) positions.insert(std::ranges::lower_bound(positions, position), position);
+  }
+  return {};
 }
 
 // `places` has the place of each of a block's rows.
@@ -212,6 +238,7 @@ Result<std::shared_ptr<const KeyFile>> make_key_file(const std::shared_ptr<const
                                                      std::uint32_t key_position,
                                                      std::span<const std::shared_ptr<const Block>> blocks,
                                                      std::vector<std::uint32_t> positions) {
+  if (!positions.empty()) TH_TRY(add_likely_filters(*blocks.back(), *shape, key_position, positions));
   if (!tokens_tell(*shape, key_position) && !contains(positions, key_position))
     positions.insert(std::ranges::lower_bound(positions, key_position), key_position);
   KeyFile::Head head{.positions = std::move(positions), .table = shape->table, .key_position = key_position};

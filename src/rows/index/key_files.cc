@@ -1,5 +1,7 @@
 #include "rows/index/key_files.h"
 
+#include <ranges>
+
 #include "base/background.h"
 #include "base/check.h"
 #include "base/contains.h"
@@ -49,26 +51,32 @@ std::shared_ptr<const KeyCover> KeyFiles::cover_of(const Layout& layout) {
 
 void KeyFiles::demand(std::span<const std::uint32_t> positions, std::int64_t from) {
   const std::lock_guard lock(mutex_);
-  KeyDemand& wanted = add_demand(positions);
-  wanted.from = std::min(wanted.from, from);
-  home_->keys->share_demand(layout_->shape, key_position_, wanted.positions);
+  urgent_from_ = std::min(urgent_from_, from);
+  share_wish({{{positions.begin(), positions.end()}, from}});
+}
+
+void KeyFiles::cover_all() {
+  const std::lock_guard lock(mutex_);
+  share_wish({.covers_all = true});
+}
+
+void KeyFiles::share_wish(KeyWish more) {
+  add_wish(std::move(more));
+  home_->keys->share_wish(layout_->shape, key_position_, wish_.value());
   wake();
 }
 
-KeyDemand& KeyFiles::add_demand(std::span<const std::uint32_t> positions) {
-  KeyDemand& wanted = demand_ ? *demand_ : demand_.emplace();
-  for (const std::uint32_t position : positions) {
-    if (position == key_position_ && tokens_tell(*layout_->shape, position)) continue;
-    const auto at = std::ranges::lower_bound(wanted.positions, position);
-    if (position < layout_->shape->columns() && (at == wanted.positions.end() || *at != position))
-      wanted.positions.insert(at, position);
-  }
-  return wanted;
+void KeyFiles::add_wish(KeyWish more) {
+  const Shape& shape = *layout_->shape;
+  std::erase_if(more.columns.positions, [&](std::uint32_t position) {
+    return position >= shape.columns() || (position == key_position_ && tokens_tell(shape, position));
+  });
+  (wish_ ? *wish_ : wish_.emplace()).add(more);
 }
 
 std::optional<KeyDemand> KeyFiles::demanded() const {
   const std::lock_guard lock(mutex_);
-  return demand_;
+  return wish_ ? std::optional(KeyDemand{wish_->columns.positions, urgent_from_}) : std::nullopt;
 }
 
 void KeyFiles::give_up(const std::shared_ptr<const KeyFile>& file, const Error& cause) {
@@ -95,7 +103,15 @@ bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
   const auto is_held = [&](const Segment& one) { return contains(head.parts, KeyFile::Part::of(*one.block)); };
   if (!KeyFile::fits(head, *layout->shape, key_position_) || std::ranges::none_of(layout->segments, is_held))
     return false;
-  demand(head.positions, INT64_MAX);
+  KeyWish earlier{{head.positions}};
+  // Its newest block was wished for, or all were.
+  earlier.covers_all = std::ranges::count(head.positions, key_position_) == std::ssize(head.positions);
+  if (!earlier.covers_all)
+    earlier.columns.from = std::ranges::find_if(layout->segments | std::views::reverse, is_held)->order.max;
+  {
+    const std::lock_guard lock(mutex_);
+    share_wish(std::move(earlier));
+  }
   // A crash may leave a file beside those that it replaced.
   const auto shares_a_block = [&](const KeyCover::Entry& entry) {
     return std::ranges::find_first_of(head.parts, entry.file->parts()) != head.parts.end();
@@ -108,7 +124,7 @@ bool KeyFiles::adopt(const std::string& name, const KeyFile::Head& head) {
 void KeyFiles::purge() {
   const std::lock_guard lock(mutex_);
   purge_due_ = true;
-  if (layout_->segments.size() >= kBlocksWorthAnIndex) add_demand({});
+  if (layout_->segments.size() >= kBlocksWorthAnIndex) add_wish({.covers_all = true});
   wake();
 }
 
@@ -158,8 +174,8 @@ void KeyFiles::swap_files(const Files& removed, std::shared_ptr<const KeyFile> a
 
 void KeyFiles::wake() {
   if (retired_ || queued_ || (layout_->segments.size() <= kRecentSegments && !has_files_)) return;
-  if (const auto shared = home_->keys->shared_demand(layout_->shape, key_position_)) add_demand(*shared);
-  queued_ = demand_.has_value();
+  if (auto shared = home_->keys->shared_wish(layout_->shape, key_position_)) add_wish(*std::move(shared));
+  queued_ = wish_.has_value();
   if (queued_) home_->keys->enqueue(weak_from_this());
 }
 
@@ -169,8 +185,9 @@ KeyFiles::Step KeyFiles::step(bool rested) {
   queued_ = false;
   if (retired_) return Step::nothing_to_do;
   const auto layout = layout_;
-  KeyDemand demand = demand_.value_or(KeyDemand());
-  std::erase_if(demand.positions, [&](std::uint32_t position) { return contains(unfit_, position); });
+  KeyWish wish = wish_.value_or(KeyWish());
+  const std::int64_t urgent_from = urgent_from_;
+  std::erase_if(wish.columns.positions, [&](std::uint32_t position) { return contains(unfit_, position); });
   const bool purge_due = std::exchange(purge_due_, false);
   lock.unlock();
 
@@ -187,7 +204,7 @@ KeyFiles::Step KeyFiles::step(bool rested) {
     return Step::nothing_to_do;
   }
   const bool roomy = key_position_ != layout->shape->partition && home_->env.limits.row_cache_bytes >= kRoomyCacheBytes;
-  const auto plan = choose_key_plan(*layout, *cover, demand, doomed, block_rows(), roomy);
+  const auto plan = choose_key_plan(*layout, *cover, wish, urgent_from, doomed, block_rows(), roomy);
   if (!plan) return Step::nothing_to_do;
   if (plan->segments.empty()) {
     swap_files(plan->replaced, nullptr);
@@ -196,9 +213,10 @@ KeyFiles::Step KeyFiles::step(bool rested) {
   if (plan->urgent || rested) {
     std::optional<BackgroundWork> background;
     if (!plan->urgent) background.emplace();
-    auto made = make(*layout, *plan, demand);
+    if (!plan->has_columns) wish.columns.positions.clear();
+    auto made = make(*layout, *plan, wish.columns.positions);
     if (made) {
-      std::ranges::set_difference(demand.positions, (*made)->positions(), std::back_inserter(unfit_));
+      std::ranges::set_difference(wish.columns.positions, (*made)->positions(), std::back_inserter(unfit_));
       swap_files(plan->replaced, *std::move(made));
       return Step::made_a_file;
     }
@@ -212,13 +230,13 @@ KeyFiles::Step KeyFiles::step(bool rested) {
 }
 
 Result<std::shared_ptr<const KeyFile>> KeyFiles::make(const Layout& layout, const KeyPlan& plan,
-                                                      const KeyDemand& demand) const {
+                                                      std::vector<std::uint32_t> positions) const {
   std::vector<std::shared_ptr<const Block>> blocks;
   std::uint64_t size_bytes = 0;
   for (const std::uint32_t segment : plan.segments)
     size_bytes += blocks.emplace_back(layout.segments[segment].block)->summary().size_bytes;
   TH_TRY(check_room_for_derived(home_->env, std::min(kFreeTimesBlocks * size_bytes, kMostFreeBytes)));
-  auto file = TH_TRY(make_key_file(home_, layout.shape, key_position_, blocks, demand.positions));
+  auto file = TH_TRY(make_key_file(home_, layout.shape, key_position_, blocks, std::move(positions)));
   if (!plan.urgent) file->forget_pages();
   // The key indexes that scans built meanwhile are of no more use.
   for (const auto& block : blocks) {

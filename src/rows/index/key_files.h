@@ -21,6 +21,8 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   bool reaches(std::int64_t order) const { return has_files_ && reach_ >= order; }
   // Says that these columns were read by key from an old block, for orders from this one on.
   void demand(std::span<const std::uint32_t> positions, std::int64_t from);
+  // Says that all old blocks are to be found by key, with or without columns.
+  void cover_all();
   std::optional<KeyDemand> demanded() const;
   // Removes a file that could not be read. It will be made again.
   void give_up(const std::shared_ptr<const KeyFile>& file, const Error& cause);
@@ -47,11 +49,13 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   using Files = std::vector<std::shared_ptr<const KeyFile>>;
 
   std::shared_ptr<const Layout> current_layout() const;
-  Result<std::shared_ptr<const KeyFile>> make(const Layout& layout, const KeyPlan& plan, const KeyDemand& demand) const;
+  Result<std::shared_ptr<const KeyFile>> make(const Layout& layout, const KeyPlan& plan,
+                                              std::vector<std::uint32_t> positions) const;
   // `added` may be null.
   void swap_files(const Files& removed, std::shared_ptr<const KeyFile> added);
-  // These two with the mutex held.
-  KeyDemand& add_demand(std::span<const std::uint32_t> positions);
+  // These three with the mutex held.
+  void add_wish(KeyWish more);
+  void share_wish(KeyWish more);
   void wake();
 
   std::atomic<bool> has_files_ = false;
@@ -63,7 +67,8 @@ class KeyFiles : public std::enable_shared_from_this<KeyFiles> {
   std::shared_ptr<const Layout> layout_;
   std::shared_ptr<const Files> files_;     // Null until there are some.
   std::shared_ptr<const KeyCover> cover_;  // Null, or of those files and some layout.
-  std::optional<KeyDemand> demand_;
+  std::optional<KeyWish> wish_;
+  std::int64_t urgent_from_ = INT64_MAX;  // What scans of this very replica have asked for.
   bool purge_due_ = false;
   bool queued_ = false;
   bool retired_ = false;

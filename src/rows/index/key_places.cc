@@ -48,7 +48,7 @@ KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys) {
   if (!version.keys) return result;
   KeyFiles& files = *version.keys->by(layout.shape->partition);
   // So that the next delete finds files, if this one does not.
-  files.demand({}, INT64_MAX);
+  files.cover_all();
   const auto cover = files.cover_of(layout);
   if (!cover) return result;
   if (auto* texts = std::get_if<std::vector<std::string>>(&keys)) std::ranges::sort(*texts);

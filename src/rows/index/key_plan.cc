@@ -16,8 +16,8 @@ constexpr std::size_t kFanIn = 4;
 
 class Planner {
  public:
-  Planner(const Layout& layout, const KeyDemand& demand, std::uint32_t block_rows, bool roomy)
-      : segments_(layout.segments), demand_(demand), block_rows_(block_rows), roomy_(roomy) {}
+  Planner(const Layout& layout, const KeyWish& wish, std::int64_t urgent_from, std::uint32_t block_rows, bool roomy)
+      : segments_(layout.segments), wish_(wish), urgent_from_(urgent_from), block_rows_(block_rows), roomy_(roomy) {}
 
   std::optional<KeyPlan> cover_loose(std::span<const std::uint32_t> loose) const {
     // Blocks after the last full one are still being merged.
@@ -26,7 +26,7 @@ class Planner {
       --settled;
     KeyPlan plan;
     for (const std::uint32_t segment : std::views::reverse(loose)) {
-      if (segment >= settled) continue;
+      if (segment >= settled || (plan.segments.empty() && !wish_.covers_all && !has_columns({&segment, 1}))) continue;
       plan.segments.push_back(segment);
       if (plan.segments.size() == 1 || share_of_a_file(plan.segments) <= 1) continue;
       plan.segments.pop_back();
@@ -34,18 +34,19 @@ class Planner {
     }
     if (plan.segments.empty()) return std::nullopt;
     std::ranges::sort(plan.segments);
-    plan.urgent = is_demanded(plan.segments);
+    plan.urgent = reaches(plan.segments, urgent_from_);
     return plan;
   }
 
   std::optional<KeyPlan> remake(const KeyCover::Entry& entry, bool doomed) const {
     std::uint64_t rows = 0;
     for (const KeyedPart& part : entry.parts) rows += part.rows.size();
-    const bool lacks_columns = !std::ranges::includes(entry.file->positions(), demand_.positions);
+    KeyPlan plan = joined({}, entry);
+    const bool lacks_columns =
+        has_columns(plan.segments) && !std::ranges::includes(entry.file->positions(), wish_.columns.positions);
     const bool wasteful = rows * 4 < std::uint64_t{entry.file->rows()} * 3;
     if (!doomed && !lacks_columns && !wasteful) return std::nullopt;
-    KeyPlan plan = joined({}, entry);
-    plan.urgent = rows == 0 || (lacks_columns && is_demanded(plan.segments));
+    plan.urgent = rows == 0 || (lacks_columns && reaches(plan.segments, urgent_from_));
     return plan;
   }
 
@@ -61,6 +62,8 @@ class Planner {
     }
     return small >= kFanIn ? std::optional(std::move(plan)) : std::nullopt;
   }
+
+  bool has_columns(std::span<const std::uint32_t> chosen) const { return reaches(chosen, wish_.columns.from); }
 
  private:
   static KeyPlan joined(KeyPlan plan, const KeyCover::Entry& entry) {
@@ -80,23 +83,33 @@ class Planner {
     return std::max(rows / kMostBlocks / block_rows_, bytes / kMostBytes) / (roomy_ ? 2 : 1);
   }
 
-  bool is_demanded(std::span<const std::uint32_t> chosen) const {
-    return demand_.from != INT64_MAX &&
-           std::ranges::any_of(chosen, [&](std::uint32_t at) { return segments_[at].order.max >= demand_.from; });
+  bool reaches(std::span<const std::uint32_t> chosen, std::int64_t from) const {
+    return from != INT64_MAX &&
+           std::ranges::any_of(chosen, [&](std::uint32_t at) { return segments_[at].order.max >= from; });
   }
 
   std::span<const Segment> segments_;
-  const KeyDemand& demand_;
+  const KeyWish& wish_;
+  std::int64_t urgent_from_;
   std::uint32_t block_rows_;
   bool roomy_;
 };
 
 }  // namespace
 
-std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cover, const KeyDemand& demand,
-                                       std::span<const std::shared_ptr<const KeyFile>> doomed, std::uint32_t block_rows,
-                                       bool roomy) {
-  const Planner planner(layout, demand, block_rows, roomy);
+void KeyWish::add(const KeyWish& other) {
+  for (const std::uint32_t position : other.columns.positions) {
+    const auto at = std::ranges::lower_bound(columns.positions, position);
+    if (at == columns.positions.end() || *at != position) columns.positions.insert(at, position);
+  }
+  columns.from = std::min(columns.from, other.columns.from);
+  covers_all |= other.covers_all;
+}
+
+std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cover, const KeyWish& wish,
+                                       std::int64_t urgent_from, std::span<const std::shared_ptr<const KeyFile>> doomed,
+                                       std::uint32_t block_rows, bool roomy) {
+  const Planner planner(layout, wish, urgent_from, block_rows, roomy);
   std::optional<KeyPlan> best = planner.cover_loose(cover.loose);
   for (const KeyCover::Entry& entry : cover.entries) {
     if (best && best->urgent) break;
@@ -108,6 +121,7 @@ std::optional<KeyPlan> choose_key_plan(const Layout& layout, const KeyCover& cov
   constexpr double kSmall = 0.5;
   if (!best) best = planner.join_small(cover.entries, 0, kSmall / kFanIn);
   if (!best) best = planner.join_small(cover.entries, kSmall / kFanIn, kSmall);
+  if (best) best->has_columns = planner.has_columns(best->segments);
   return best;
 }
 

@@ -51,20 +51,17 @@ void KeyShelf::forget_file(std::uint64_t disk_bytes, std::uint64_t memory_bytes)
   cache_->refund(memory_bytes);
 }
 
-void KeyShelf::share_demand(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position,
-                            std::span<const std::uint32_t> positions) {
-  const std::lock_guard lock(demand_mutex_);
-  std::erase_if(demands_, [](const auto& each) { return each.first.expired(); });
-  demands_[shape][key_position].insert(positions.begin(), positions.end());
+void KeyShelf::share_wish(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position, const KeyWish& wish) {
+  const std::lock_guard lock(wishes_mutex_);
+  std::erase_if(wishes_, [](const auto& each) { return each.first.expired(); });
+  wishes_[shape][key_position].add(wish);
 }
 
-std::optional<std::vector<std::uint32_t>> KeyShelf::shared_demand(const std::shared_ptr<const Shape>& shape,
-                                                                  std::uint32_t key_position) {
-  const std::lock_guard lock(demand_mutex_);
-  const auto found = demands_.find(shape);
-  if (found == demands_.end() || !found->second.contains(key_position)) return std::nullopt;
-  const std::set<std::uint32_t>& positions = found->second[key_position];
-  return std::vector(positions.begin(), positions.end());
+std::optional<KeyWish> KeyShelf::shared_wish(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position) {
+  const std::lock_guard lock(wishes_mutex_);
+  const auto found = wishes_.find(shape);
+  if (found == wishes_.end() || !found->second.contains(key_position)) return std::nullopt;
+  return found->second[key_position];
 }
 
 void KeyShelf::enqueue(std::weak_ptr<KeyFiles> table) {

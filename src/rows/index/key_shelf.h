@@ -8,6 +8,7 @@
 
 #include "base/metrics.h"
 #include "env/env.h"
+#include "rows/index/key_plan.h"
 #include "rows/index/span_store.h"
 
 namespace th::rows {
@@ -30,12 +31,10 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
 
   SpanStore& spans() { return spans_; }
 
-  // The columns that any of a table's replicas here was asked for by key, ascending. Its followers make files of them
-  // too, so that one that takes over finds them there. Nothing if no replica was asked.
-  void share_demand(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position,
-                    std::span<const std::uint32_t> positions);
-  std::optional<std::vector<std::uint32_t>> shared_demand(const std::shared_ptr<const Shape>& shape,
-                                                          std::uint32_t key_position);
+  // What any of a table's replicas here was asked for by key. Its followers make those files too, so that one that
+  // takes over finds them there. Nothing if no replica was asked.
+  void share_wish(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position, const KeyWish& wish);
+  std::optional<KeyWish> shared_wish(const std::shared_ptr<const Shape>& shape, std::uint32_t key_position);
 
   // Runs the table's steps until it has none left. One step runs at a time, which bounds their memory. They run on
   // Pool::spare, since Pool::storage goes before scans and would stall a host's only core for seconds.
@@ -53,9 +52,8 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   prometheus::Gauge& disk_gauge_;
   prometheus::Counter& made_;
 
-  std::mutex demand_mutex_;
-  using PositionsByKey = std::map<std::uint32_t, std::set<std::uint32_t>>;
-  std::map<std::weak_ptr<const Shape>, PositionsByKey, std::owner_less<>> demands_;
+  std::mutex wishes_mutex_;
+  std::map<std::weak_ptr<const Shape>, std::map<std::uint32_t, KeyWish>, std::owner_less<>> wishes_;  // By key.
 
   std::mutex leftovers_mutex_;
   std::set<std::string> leftovers_;

@@ -14,7 +14,7 @@ TableKeys::TableKeys(const std::shared_ptr<const BlockHome>& home, const std::sh
     return *all_.emplace_back(known->shared_from_this());
   };
   add(layout->shape->partition);
-  for (const std::uint32_t position : layout->shape->indexed) add(position).demand({}, INT64_MAX);
+  for (const std::uint32_t position : layout->shape->indexed) add(position).cover_all();
   if (earlier == nullptr) return;
   for (const auto& files : earlier->all_) {
     if (by(files->key_position()) == nullptr) files->retire();
