@@ -9,7 +9,7 @@ add_executable(risk_bench EXCLUDE_FROM_ALL risk_bench.cc ${risk_native})
 target_link_libraries(risk_bench PRIVATE th_shard)
 target_compile_definitions(risk_bench PRIVATE TH_RISK_NATIVE="${risk_native}")
 
-foreach(bench IN ITEMS order_bench keyed_bench scan_bench)
+foreach(bench IN ITEMS order_bench making_bench keyed_bench scan_bench)
   add_executable(${bench} EXCLUDE_FROM_ALL ${bench}.cc ${risk_native})
   target_link_libraries(${bench} PRIVATE th_shard th_fake)
   target_compile_definitions(${bench} PRIVATE TH_RISK_NATIVE="${risk_native}")

@@ -15,10 +15,12 @@ constexpr Duration kBetweenIdleTicks = 1s;
 constexpr Duration kBetweenChecks = 10s;
 constexpr std::uint64_t kMostNewBlocksWhileWarm = 4;
 constexpr Duration kLongestWaitForMerges = 5s;
-constexpr Duration kLackedFor = 500ms;
 // On a full core, awaited work so gets about a sixth.
 constexpr Duration kLongestWaitForAWorker = 100ms;
 constexpr Duration kBetweenLooksForAWorker = 1ms;
+// A busy worker's results reach the loop some milliseconds late, and a step may take less. So while calls lack sums,
+// each step queues the next by itself, for this long.
+constexpr Duration kLongestRunOfSteps = 50ms;
 
 }  // namespace
 
@@ -103,10 +105,7 @@ Keeper::Keeper(Parts parts)
     return;
   }
   menus_.on_change([this] { compose(); });
-  demand_.on_lacked([this] {
-    lacked_until_ = env_.loop.now() + kLackedFor;
-    dispatch();
-  });
+  demand_.on_lacked([this] { dispatch(); });
   next_tick_.start(0us, [this] { tick(); });
 }
 
@@ -244,7 +243,7 @@ Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
   const Families::OfTable* const families = families_of(name.second);
   const Pace least = families != nullptr && families->wants_large && leads(name.first) ? Pace::expensive : Pace::spare;
   if (kept.is_slow && !kept.owes_purge) return least;
-  if (leads(name.first) && env_.loop.now() < lacked_until_) return Pace::lacked;
+  if (leads(name.first) && demand_.is_lacking()) return Pace::lacked;
   const bool is_cold = families != nullptr && !kept.is_warm_for(*families);
   return kept.owes_purge || (is_cold && (leads(name.first) || coming_.contains(name.first))) ? Pace::awaited : least;
 }
@@ -294,18 +293,23 @@ void Keeper::start(Name name, Pace pace) {
   kept.is_running = true;
   kept.turn = ++last_turn_;
   kept.is_due = false;
-  Task work = [step, &env = env_, &shelf = shelf_] { step->is_done = step->take(env, shelf); };
-  Task done = [this, step] { finish(*step); };
   if (pace == Pace::spare) {
     in_spare_time_ = true;
-    return spare_.run(std::move(work), std::move(done));
+    return spare_.run([this, step] { step->is_done = step->take(env_, shelf_); }, [this, step] { finish(*step); });
   }
   ++(pace == Pace::expensive ? among_expensive_ : on_workers_);
-  scheduler_.submit(kKeeperFlow, {}, pace == Pace::expensive ? Scheduler::Place::dear : Scheduler::Place::back,
-                    [&loop = env_.loop, work = std::move(work), done = std::move(done)]() mutable {
-                      work();
-                      loop.post(std::move(done));
-                    });
+  submit(step, pace == Pace::lacked && !step->purges ? env_.loop.now() + kLongestRunOfSteps : Instant::min());
+}
+
+// On any thread.
+void Keeper::submit(std::shared_ptr<Step> step, Instant goes_on_until) {
+  const Scheduler::Place place = step->pace == Pace::expensive ? Scheduler::Place::dear : Scheduler::Place::back;
+  scheduler_.submit(kKeeperFlow, {}, place, [this, step = std::move(step), goes_on_until]() mutable {
+    step->is_done = step->take(env_, shelf_);
+    if (step->is_done == false && !step->is_slow && env_.loop.now() < goes_on_until)
+      return submit(std::move(step), goes_on_until);
+    env_.loop.post([this, step = std::move(step)] { finish(*step); });
+  });
 }
 
 void Keeper::finish(const Step& step) {

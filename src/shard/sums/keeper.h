@@ -87,6 +87,7 @@ class Keeper {
   void look();
   void dispatch();
   void start(Name name, Pace pace);
+  void submit(std::shared_ptr<Step> step, Instant goes_on_until);
   void finish(const Step& step);
   void purge_sums(Done<> done);
   void end_purges();
@@ -118,7 +119,6 @@ class Keeper {
 
   std::map<Name, Kept> kept_;
   std::map<PartitionId, Instant> coming_;  // Since when.
-  Instant lacked_until_;
   Instant stepped_at_;
   std::uint64_t last_turn_ = 0;
   unsigned on_workers_ = 0;

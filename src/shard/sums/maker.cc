@@ -111,16 +111,17 @@ class FunctionPass final : EmitSink {
   }
 
   // Returns the rows that are left.
-  Result<std::vector<std::uint32_t>> start_from_a_base(const Job& job) {
+  Result<std::vector<std::uint32_t>> start_from_a_base(const Recipe& recipe) {
     Totals empty(layout_);
     if (layout_ != nullptr && layout_->cells() > 0) {
       const std::uint32_t matched = rows::count_mask(block_.rows(), made_.mask->data());
-      empty.extract.emplace(*layout_, TopExtract::Allowed::in(matched, block_.rows(), job.partitions, limits_));
+      empty.extract.emplace(*layout_, extract_for(limits_, recipe, matched, block_.rows()));
     }
     made_.steps.assign(((block_.rows() - 1) >> made_.shift) + 1, empty);
     const auto base = std::ranges::find_if(
         bases_, [&](const Steps& each) { return each.shift <= made_.shift && is_subset(*each.mask, *made_.mask); });
-    if (base == bases_.end()) return block_.list(*made_.mask);
+    has_base_ = base != bases_.end();
+    if (!has_base_) return block_.list(*made_.mask);
     for (std::size_t step = 0; step < base->steps.size(); ++step)
       TH_TRY(made_.steps[step >> (made_.shift - base->shift)].add(base->steps[step]));
     RowMask rest(made_.mask->size());
@@ -129,7 +130,7 @@ class FunctionPass final : EmitSink {
   }
 
   Result<> add_rows(const Recipe& recipe) {
-    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe.job()));
+    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe));
     if (rows.empty() || (planted(PlantedFault::wrong_sum) && rows.size() % 7 == 0)) return {};
     std::vector<Portions::Portion> portions;
     for (auto begin = rows.begin(); portions.size() < made_.steps.size(); begin += std::ssize(portions.back()))
@@ -138,6 +139,9 @@ class FunctionPass final : EmitSink {
     const auto end_step = [&](std::uint32_t matched) -> Result<> {
       step_->rows += matched;
       cells_.drain(1, step_->sums, step_->peaks);
+      const double share =
+          static_cast<double>(step_ - made_.steps.begin() + 1) / static_cast<double>(made_.steps.size());
+      if (step_->extract && !has_base_) step_->extract->keep_pace(share);
       ++step_;
       if (shift_for(recipe) > made_.shift) return fail(Code::budget, kLongerSteps, "the records have grown");
       return {};
@@ -168,6 +172,7 @@ class FunctionPass final : EmitSink {
   KnownSlots known_slots_;
   std::list<Steps> bases_;  // The widest first.
   Steps made_;
+  bool has_base_ = false;
   std::vector<Totals>::iterator step_;
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kMostUnlisted = 4096;
 constexpr std::size_t kMostJobBytes = 16_KiB;
 constexpr std::uint32_t kOrdersToRepeat = 2;
+constexpr Duration kLackedFor = 500ms;
 // Finding an order's worth reads a line for each block, which is a tenth of what an order with sums costs.
 constexpr std::uint32_t kWeighOneIn = 16;
 // Sums leave about this part of a block to be read at a window's edges.
@@ -18,19 +19,23 @@ constexpr double kBlocksAtLargeEdges = 2;
 
 }  // namespace
 
+double guess_rows(const rows::Layout& layout, rows::Range window) {
+  double inside = 0;
+  for (const rows::Segment& segment : layout.segments) {
+    if (!segment.order.overlaps(window)) continue;
+    inside += segment.rows * (static_cast<double>((segment.order & window).spread()) + 1) /
+              (static_cast<double>(segment.order.spread()) + 1);
+  }
+  return inside;
+}
+
 std::uint64_t Demand::worth_of(rows::Range window, std::span<const rows::TableVersion* const> tables,
                                double blocks_at_edges) const {
   double spared = 0;
   double stored = 0;
   for (const rows::TableVersion* table : tables) {
-    double inside = 0;
-    for (const rows::Segment& segment : table->layout->segments) {
-      stored += segment.rows;
-      if (!segment.order.overlaps(window)) continue;
-      inside += segment.rows * (static_cast<double>((segment.order & window).spread()) + 1) /
-                (static_cast<double>(segment.order.spread()) + 1);
-    }
-    spared += std::max(inside - blocks_at_edges * env_.limits.block_rows, 0.0);
+    for (const rows::Segment& segment : table->layout->segments) stored += segment.rows;
+    spared += std::max(guess_rows(*table->layout, window) - blocks_at_edges * env_.limits.block_rows, 0.0);
   }
   return spared > 0 ? static_cast<std::uint64_t>(kWorthOfATable * spared / stored) : 0;
 }
@@ -53,6 +58,7 @@ void Demand::count(const Job& job, const Subject& subject, std::span<const rows:
     }
     return count_unmet(counted, job, subject, worth);
   }
+  if (lacked) lacking_until_ = env_.loop.now() + kLackedFor;
   if (lacked && lacked_.insert(subject.key).second && lacked_.size() == 1) env_.loop.post(hear_lacked_);
   Counted& counted = counts_[subject.key];
   const bool is_unmet = ranks_more(job, listed->job);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <set>
@@ -25,6 +26,9 @@ inline constexpr std::uint64_t kWorthWanting = kWorthOfATable / 4;
 // Counts of worth lose half in this time, on hosts and on the deciding node alike.
 inline constexpr Duration kHalfLifeOfWorth = 10min;
 
+// As if the rows of each block lay evenly.
+double guess_rows(const rows::Layout& layout, rows::Range window);
+
 // Counts what a host's orders would read without sums. A key is *wanted* once it has been asked for again, and its
 // scans have cost a good part of what its sums would. So a threshold that is asked once costs one scan and no more.
 // Safe from any thread.
@@ -36,6 +40,8 @@ class Demand {
   // sealed blocks, or to wait.
   void count(const Job& job, const Subject& subject, std::span<const rows::TableVersion* const> tables, bool lacked);
 
+  // Whether an order has lately lacked the sums of a key on the menu.
+  bool is_lacking() const { return env_.loop.now() < lacking_until_.load(); }
   // For each order that adds up a whole window of a key that has too many keys for usual series. A large series takes a
   // pass over the table for that key alone, so it is made only once such orders have added up to as much.
   void count_large(const Subject& subject, std::span<const rows::TableVersion* const> tables);
@@ -74,6 +80,7 @@ class Demand {
   Env& env_;
   std::function<void()> hear_wanted_ = [] {};
   std::function<void()> hear_lacked_ = [] {};
+  std::atomic<Instant> lacking_until_ = Instant::min();
   std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   std::map<SumsKey, Counted> counts_;

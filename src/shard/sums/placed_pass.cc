@@ -65,7 +65,7 @@ class PlacedPass final : EmitSink {
       band.base = &*base;
       std::ranges::transform(band.mask, *base->family->mask, band.mask.begin(), std::bit_xor());
     }
-    const auto allowed = TopExtract::Allowed::in(family.rows, block_.rows(), family.recipe.job().partitions, limits_);
+    const auto allowed = extract_for(limits_, family.recipe, family.rows, block_.rows());
     band.extracts.assign(((block_.rows() - 1) >> band.shift) + 1, TopExtract(layout_, allowed));
     shortest_step_ = std::min(shortest_step_, 1U << band.shift);
   }
@@ -103,6 +103,7 @@ class PlacedPass final : EmitSink {
         const std::span<const std::uint32_t> all = band.base != nullptr ? list(*band.family->mask, some) : own;
         for (std::size_t top = 0; top < layout_.tops().size(); ++top)
           extract.add(top, emitted, placed_.slots(top), all);
+        extract.keep_pace(static_cast<double>(some.end) / block_.rows());
       }
       const bool is_last = some.end == block_.rows();
       if (!is_last && some.end % (1U << band.shift) != 0) continue;

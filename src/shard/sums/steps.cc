@@ -22,6 +22,13 @@ bool is_subset(const RowMask& part, const RowMask& whole) {
   return std::ranges::equal(part, whole, [](std::uint64_t some, std::uint64_t all) { return (some & ~all) == 0; });
 }
 
+// The blocks of a coarse family keep no series.
+TopExtract::Allowed extract_for(const Limits& limits, const Recipe& recipe, std::uint32_t matched_rows,
+                                std::uint32_t block_rows) {
+  if (recipe.family->is_coarse) return TopExtract::Allowed::none();
+  return TopExtract::Allowed::in(matched_rows, block_rows, recipe.job().partitions, limits);
+}
+
 std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uint32_t block_rows, std::size_t cells) {
   const std::size_t top_cells = recipe.layout != nullptr ? recipe.layout->cells() : 0;
   const bool is_filtered = !recipe.job().inputs[0].filters.empty();

@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "shard/sums/family.h"
+#include "shard/sums/top_extract.h"
 
 // What the passes over a block share.
 namespace th::sums {
@@ -20,6 +21,9 @@ struct Wanted {
 // A filter that passes all the rows of one of so many narrower ones starts from the sums of that one.
 inline constexpr std::size_t kMostBases = 32;
 bool is_subset(const RowMask& part, const RowMask& whole);
+
+TopExtract::Allowed extract_for(const Limits& limits, const Recipe& recipe, std::uint32_t matched_rows,
+                                std::uint32_t block_rows);
 
 // A step of its series in a block has 2 ^ this rows. `cells` are those of its whole tallies.
 std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uint32_t block_rows, std::size_t cells);

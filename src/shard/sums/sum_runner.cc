@@ -33,6 +33,12 @@ std::optional<Served> reason_against(const OrderRun::Setup& setup, bool is_on) {
   return std::nullopt;
 }
 
+std::uint64_t rows_within(rows::Range window, std::span<const rows::TableVersion* const> tables) {
+  double rows = 0;
+  for (const rows::TableVersion* table : tables) rows += guess_rows(*table->layout, window);
+  return static_cast<std::uint64_t>(rows);
+}
+
 // The newest that all partitions have completed, or else the newest.
 const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts, const SumsKey& key,
                                std::span<const std::shared_ptr<const Cover>> covers) {
@@ -134,10 +140,15 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
     if (!std::exchange(pending.is_counted, true))
       demand_->count(unranked ? *unranked : setup.job, subject, tables, lacked);
   };
+  const auto must_take_turns = [&](std::uint64_t rows) {
+    return rows > kMostUnmadeRows && !pending.may_scan && env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor;
+  };
   const Menu::Item item = menu->find(subject.key);
   const auto& layouts = menu->layouts_of(subject.key);
   if (!item || (item->has_tops() && layouts.empty())) {
-    if (!setup.defers_demand) count(/*lacked=*/true);
+    if (setup.defers_demand) return Served::first_call;
+    count(/*lacked=*/true);
+    if (demand_->is_lacking() && must_take_turns(rows_within(subject.window, tables))) return Again::after_the_making;
     return Served::first_call;
   }
   pending.setup.defers_demand = false;
@@ -161,10 +172,7 @@ Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& mi
       !is_large && cost.unmade_rows > env_.limits.block_rows / 16 &&
       (!menu->is_coarse(subject.key, env_.limits) || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
   count(lacks);
-  if (lacks && cost.scanned_rows > kMostUnmadeRows && !pending.may_scan &&
-      env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor) {
-    return Again::after_the_making;
-  }
+  if (lacks && must_take_turns(cost.scanned_rows)) return Again::after_the_making;
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
   if (setup.may_run_on && (reading.is_large() || (is_large && cost.scanned_rows > few_rows))) {

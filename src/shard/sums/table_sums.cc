@@ -32,15 +32,27 @@ std::string path_of(const std::string& folder, std::uint64_t number) {
   return fmt::format("{}/{}{}", folder, number, kSuffix);
 }
 
+bool comes_before(const Recipe& first, const Recipe& second) {
+  const auto place_of = [](const Recipe& recipe) {
+    static const BoundFilter kNone;
+    const std::vector<BoundFilter>& filters = recipe.job().inputs[0].filters;
+    const BoundFilter& filter = filters.empty() ? kNone : filters[0];
+    return std::make_tuple(filters.size(), filter.column, std::cref(filter.values), recipe.id);
+  };
+  return place_of(first) < place_of(second);
+}
+
 // A node replaces its rival at once, so it takes all that the rival has, which would otherwise come from rows again.
 std::vector<Recipe> batch_for(const Index& index, const Agenda::Entry& entry, std::span<const Recipe> recipes) {
   if (entry.level != Level::stretch) return Agenda::lacking(index, entry, recipes, kMostFamiliesAtOnce);
   std::vector<Recipe> lacked = Agenda::lacking(index, entry, recipes, SIZE_MAX);
   const Node* const rival = index.rival(entry.level, entry.members);
-  std::size_t others = 0;
-  std::erase_if(lacked, [&](const Recipe& recipe) {
-    return (rival == nullptr || rival->usable(recipe.id) == nullptr) && ++others > 2 * kMostFamiliesAtOnce;
-  });
+  const auto others = std::ranges::partition(
+      lacked, [&](const Recipe& recipe) { return rival != nullptr && rival->usable(recipe.id) != nullptr; });
+  // Near thresholds of one column start from each other's sums, and all functions share a filter's mask.
+  std::ranges::sort(others, comes_before);
+  lacked.resize(lacked.size() - others.size() + std::min(others.size(), 2 * kMostFamiliesAtOnce));
+  std::ranges::sort(lacked, {}, &Recipe::id);
   return lacked;
 }
 

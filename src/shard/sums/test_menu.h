@@ -32,7 +32,8 @@ class TestMenu {
                                                         encode(std::vector{WatchedList{.editions = {edition}}})));
     }
     menu_ = std::make_shared<const Menu>(items.size(), items, watched);
-    families_.push_back({items.back(), program_, menu_->layouts_of(subject.key)});
+    families_.push_back(
+        {items.back(), program_, menu_->layouts_of(subject.key), menu_->is_coarse(subject.key, env_.limits)});
   }
 
   // Makes the sums of all that is listed.

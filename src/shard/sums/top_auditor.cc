@@ -28,6 +28,12 @@ std::vector<abi::Rank> longest_ranks(std::span<const Menu::Item> items) {
   return ranks;
 }
 
+bool selects_values(const Job& job) {
+  return std::ranges::any_of(job.inputs[0].filters, [](const BoundFilter& filter) {
+    return filter.compare == abi::Compare::eq || filter.compare == abi::Compare::in;
+  });
+}
+
 // None if they are damaged.
 std::vector<WatchedList> lists_of(const Menu& menu, const Digest& function) {
   if (!menu.has_own_list({function})) return {};
@@ -103,13 +109,15 @@ void TopAuditor::look() {
     if (running_ && running_->layouts.empty()) return;
     if (!menu->has_own_list({function})) consider(*menu, {function}, items);
   }
-  for (const auto& [function, items] : by_function) {
-    if (running_ || !menu->has_own_list({function}) || consider(*menu, {function}, items)) continue;
-    for (std::size_t at = 0; at < items.size() && !running_; ++at) {
-      const SumsKey& key = items[at]->key;
-      const bool is_audited =
-          (at < kMostFilters && !items[at]->job.inputs[0].filters.empty()) || menu->has_own_list(key);
-      if (is_audited) consider(*menu, key, items);
+  for (const bool of_values : {true, false}) {
+    for (const auto& [function, items] : by_function) {
+      if (running_ || !menu->has_own_list({function}) || consider(*menu, {function}, items)) continue;
+      for (std::size_t at = 0; at < items.size() && !running_; ++at) {
+        const SumsKey& key = items[at]->key;
+        const bool is_audited =
+            (at < kMostFilters && !items[at]->job.inputs[0].filters.empty()) || menu->has_own_list(key);
+        if (is_audited && selects_values(items[at]->job) == of_values) consider(*menu, key, items);
+      }
     }
   }
 }
@@ -136,6 +144,8 @@ bool TopAuditor::consider(const Menu& menu, const SumsKey& key, std::span<const 
   scope->job.ranks = ranks;
   // The common list is of all rows, unless the function fails on those that its filters keep from it.
   if (key.filters == Digest() && !schedule.has_failed()) scope->job.inputs[0].filters.clear();
+  // A threshold seldom has leaders of its own, so its audit can wait for spare time.
+  if (list == common && !selects_values(scope->job)) scope->is_urgent = false;
   if (list != none) scope->newest = menu.layouts_of(key)[0];
   start(menu, key, *std::move(scope));
   return true;

@@ -17,6 +17,8 @@ constexpr std::uint32_t kRowsOfAnEntryForEachPartition = 3;
 // Under a filter this much rarer, even long windows may have too few keys with a positive sum.
 constexpr std::uint32_t kRarerToKeepWatched = 8;
 constexpr std::int64_t kMostKeyBytes = 1_MiB;  // Of a block.
+constexpr double kMostPace = 1.25;
+constexpr double kFewEntries = 64;
 
 auto bad_extract() { return fail(Code::corrupt, "bad_record", "the extract of a top is damaged"); }
 
@@ -35,7 +37,7 @@ TopExtract::Allowed TopExtract::Allowed::in(std::uint64_t matched_rows, std::uin
   const std::uint64_t rows_of_an_entry = std::max(kLeastRowsOfAnEntry, kRowsOfAnEntryForEachPartition * partitions);
   // A small `block_rows` lets every filter pass, so that tests get there.
   const std::uint64_t shrinking = std::max(Limits().block_rows / limits.block_rows, 1U);
-  return {block_rows * shrinking / rows_of_an_entry,
+  return {static_cast<std::int64_t>(block_rows * shrinking / rows_of_an_entry),
           matched_rows * rows_of_an_entry * kRarerToKeepWatched <= block_rows};
 }
 
@@ -43,7 +45,12 @@ TopExtract::TopExtract(const TopLayout& layout, Allowed allowed)
     : layout_(&layout),
       tops_(layout.tops().size()),
       keeps_watched_(allowed.keeps_watched),
-      room_(std::make_shared<Room>(static_cast<std::int64_t>(allowed.entries * tops_.size()), kMostKeyBytes)) {}
+      room_(std::make_shared<Room>(allowed.entries * std::ssize(tops_), kMostKeyBytes)) {}
+
+void TopExtract::keep_pace(double share) {
+  const auto taken = static_cast<double>(room_->all_entries - room_->entries);
+  if (taken > kMostPace * share * static_cast<double>(room_->all_entries) + kFewEntries) give_up();
+}
 
 void TopExtract::append_keys(const Top& top, const Emitted& emitted, std::span<const std::uint16_t> chosen,
                              Entries& entries) {
@@ -130,7 +137,8 @@ void TopExtract::add(const TopExtract* more) {
     tops_[top].keys.insert(tops_[top].keys.end(), keys.begin(), keys.end());
     tops_[top].key_bytes += key_bytes;
     tops_[top].values.insert(tops_[top].values.end(), values.begin(), values.end());
-    *room_ = {room_->entries - std::ssize(keys), room_->key_bytes - std::ssize(key_bytes)};
+    room_->entries -= std::ssize(keys);
+    room_->key_bytes -= std::ssize(key_bytes);
     keeps_watched_ &= more->keeps_watched_;
   }
 }

@@ -19,9 +19,10 @@ class TopExtract {
   struct Allowed {
     static Allowed in(std::uint64_t matched_rows, std::uint64_t block_rows, std::uint32_t partitions,
                       const Limits& limits);
+    static Allowed none() { return {.entries = -1}; }
 
-    std::uint64_t entries = UINT32_MAX;  // For each top.
-    bool keeps_watched = true;           // Only their entries show that keys with a sum of zero have rows.
+    std::int64_t entries = UINT32_MAX;  // For each top.
+    bool keeps_watched = true;          // Only their entries show that keys with a sum of zero have rows.
   };
 
   // The layout outlives it. Its copies draw on the same allowance, and all give up once that is spent.
@@ -35,6 +36,8 @@ class TopExtract {
   // Null stands for rows that have no extract.
   void add(const TopExtract* more);
 
+  // Gives up early if this share of the block's rows has taken far more than as much of the allowance.
+  void keep_pace(double share);
   bool has_given_up() const { return room_->entries < 0 || room_->key_bytes < 0; }
 
   // The extract of a block, from those of its steps. It is empty if they were too large, or lack some rows.
@@ -53,6 +56,7 @@ class TopExtract {
   struct Room {
     std::int64_t entries;
     std::int64_t key_bytes;
+    std::int64_t all_entries = entries;
   };
 
   void give_up() { room_->entries = -1; }

@@ -12,6 +12,8 @@ namespace {
 
 // A run of a sixteenth of a block is worth its reads from a cold disk.
 constexpr std::uint32_t kRunsOfABlock = 16;
+// A larger sample, as for a rare filter, has longer runs. Each run costs several reads.
+constexpr std::uint64_t kMostRuns = 48;
 constexpr std::uint64_t kMostRowsOfAPartition = 1 << 24;
 constexpr Duration kPatience = 30s;
 
@@ -140,10 +142,12 @@ Result<Survey> take_survey(const TakeSurvey& request, const Program& program,
                 request.rows <= kMostRowsOfAPartition && versions.size() == request.partitions.size(),
             "a survey is of a `row` function and of a part of its table");
   Sampler sampler(request, program.manifest().stages[request.job.stage]);
+  const std::uint64_t run_rows =
+      std::max<std::uint64_t>({limits.block_rows / kRunsOfABlock, request.rows * versions.size() / kMostRuns, 1});
   for (std::size_t at = 0; at < versions.size(); ++at) {
     const rows::TableVersion* const table = versions[at] ? versions[at]->find(request.job.inputs[0].table) : nullptr;
     const double phase = bucket_of(request.partitions[at].value + 1, kMostBucketBits) / double{1 << kMostBucketBits};
-    if (table != nullptr) sampler.choose_runs(*table->layout, std::max(limits.block_rows / kRunsOfABlock, 1U), phase);
+    if (table != nullptr) sampler.choose_runs(*table->layout, run_rows, phase);
   }
   const Allowance allowance{.budget = request.job.budget, .time_left = kPatience, .logs = false};
   TH_TRY(program.run_shaped(request.job.stage, request.job.args, static_cast<RowSource&>(sampler), sampler, allowance));
