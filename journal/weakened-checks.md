@@ -62,7 +62,7 @@ back found two bugs: [a lone call beside a silent zone](bugs/lone-call-waits-for
 
 ## Tests since 8646e1e2
 
-A model that wrote none of the changes read them up to 0e9b2d41. It changed no test, so the weaker ones are still so.
+A model that wrote none of the changes read them up to 0e9b2d41. Another then [restored the weaker ones](#what-was-restored).
 
 | Test or check | Verdict |
 |---|---|
@@ -81,6 +81,60 @@ A model that wrote none of the changes read them up to 0e9b2d41. It changed no t
 | `Placement.LeavesAPartitionThatWouldMakeAnyHostHeavy` | Its bound of four replicas is new since 8646e1e2. A first form had three, and failed; four is the even share |
 | Refusals of SQL | Those that went are answered now, and `sql_extras.py` and `statements/` check such statements |
 | Admission, overload, `test_many_values.py`, the differential test and the fault run | Stricter. The old test of retries stays as `RepeatsThatAreNotKnownTakeLittleOfTheHostsTime`, and the last two use stored sums for all orders |
+
+### What was restored
+
+| Check | Now |
+|---|---|
+| The cache's bound, its fairness, and that it empties | `TimelineCache`, three tests |
+| Ties and extremes | `OrderRunner.GivesWhatAScanGivesForTiesAndExtremes` through recent rows, and `SumRunner.WatchedTopsAgreeWithAScanForTiesAndExtremes` through files. They take the old six sizes, and count their reuse |
+| Caps under reuse | The repeated top waits for ten answers from sums. `OrderRunner.ACallThatAScanKeepsWithinItsCapOnKeysSucceeds` is back. **The local top is not restored:** in 90 s of calls, its 60,000 keys with ten amounts never came from sums on both nodes. Its answers are checked |
+| A filter over 16 KiB | `Demanding.AFilterWithAVeryLongListIsNotWanted` |
+| The cause of no reuse | One cause again |
+| The seeds of `OrderRunner` | **Not restored,** to keep the suite short. `TH_SEEDS` gives more |
+
+All passed at once, so the gaps had hidden no fault.
+
+`OwnRows.AWriteAmongManyTablesRenewsOnlyThoseNearItsOwn` went from 100 tables to 60 in 5ceeb766, as the ids of 100 no longer fit. It is as strict: one group is renewed, and no other.
+But live tables now lie in two groups, so a write renews half of them. The test places its own ids, and does not show that.
+
+## Loads and followers since 305858cc
+
+A model that wrote none of the code compared `tests/loading` and `tests/follow` at 305858cc and b62ac1d2. Of 582 tests, 293 are unchanged, 114 changed and 175 gone by name.
+It read the difference of each changed one. It judged the gone ones by their names beside the new ones, and read the 21 that had no evident successor. The rules are those for [files](a-name-is-one-file.md), [PostgreSQL](postgres-copies.md), [topics](one-order-for-a-topic.md) and [Delta](delta-mirrors.md).
+
+| Tests | Verdict |
+|---|---|
+| Rotations, copies and edits of logs (`test_next_logs.py`, `test_drawn_logs.py`, `test_drawn_rotations.py`, parts of `test_sources.py` and `test_folder_values.py`) | Gone with the guesses, as a name is one file. Each history is now refused with nothing stored, or loads under dated names (`test_jobs.py`, `test_drawn_files.py`, `test_drawn_folders.py`) |
+| `test_corrections.py` | Gone with corrections. Its promise, one version wherever the command is cut, is checked for `--replace` at every request, and was an expected failure |
+| `test_lost_records.py`, and four tests of loads after a rescue | Gone with traces. The successors demand a refusal in every table, then each way on, with counts. That is stricter, as some old ones passed whether or not the load was refused |
+| `test_half_copies.py`, `test_other_writers.py` | Gone, as nothing is emptied in place and a mirror has one writer. `test_postgres_copies.py` has their ends, rescues and restores, and demands the old rows during a copy where a refusal passed |
+| Migrations, gaps and backlogs of PostgreSQL | As strict or stricter. What stopped the follower now costs a copy, and the tables are compared afterwards |
+| Long texts that are read ahead or patched, and placeholders | Gone, as only whole rows are stored. The stop is checked for each spelling. **A promise changed:** a reject removes its row from a mirror |
+| A moving row is never under both keys; it leaves before it enters | **Withdrawn** with early leaves, in favour of whole transactions. `guarantees.md` says that a call may miss or double such a row. After a crash it is still stored once |
+| Readings, tombstones and gaps of topics beside `version_by` | Gone, as a table has one order. **One history is now outside the promise:** a row that is deleted and made again with a lower version, whose delete compaction has dropped, keeps its old values in silence. The manual asks for a `min.compaction.lag.ms` above the lag |
+| `test_delta_rewrites.py`, most of `test_delta_logs.py` | Gone, as only the root is loaded. `test_delta_mirrors.py` compares with the live rows |
+| Round floats; a bad row of a follower; `test_F1`, `test_F4` | The values that loaded are refused now, by the rule that reading makes no exceptions. The greatest exact ones load |
+| The seeded tests of PostgreSQL and topics | Stricter: more faults, and a stop passes only after an erasure or a restore |
+
+No test was loosened beyond its rule. Of the 41 losses and wrong answers known at 305858cc, each of the 39 files is marked fixed. Each that had an expected failure has a passing test of that name.
+Three more had no file, and all concern data of 0.7.0; they were not tried. The expected failures that remain are refusals, bounds on memory, and two stated limits: rows that move, and a join by another column.
+
+### Reproductions of earlier bugs
+
+The scripts that showed the losses, wrong answers and holes of 3032c238 and of b4b186c ran on b62ac1d2: 79 and 104. Those of crashes, speed and wording did not. **None shows a new fault.** 161 are right as they stand.
+
+| The other 22 | Why |
+|---|---|
+| Six that give `--if-changed` or `--if-alike=copy` | Outdated. Copies without those options store no wrong row. Copy-and-truncate now stops the follower |
+| Three with long values under the default identity | Outdated: the follower refuses the table. Right under the full identity |
+| Four of topics: a delete without a version, a count without a zone, a compacted topic with another key, and the reborn row above | Outdated. The first three stop, and name the way on |
+| A held last line beside a newer file; a backup within a copy | Outdated. The follower stops, and no copy is visible for long enough. `test_a_backup_from_within_a_copy_has_the_old_rows` succeeds the second |
+| A rescue beside a removed admin | It lacks `--secret-file`, and is right with it |
+| A text in a path | Outdated: it does not compile |
+| Casts that differ from DuckDB's; a sum of doubles from `0`; old spellings of the SDK; a keyed write beside a dead partition; witnesses | As at 305858cc. The first four are in the manual or are C++, and the last has a successor |
+
+Five more pass only because their option is refused. Copies without it are right, or use `--replace`, which brings the file's values back as it says.
 
 ## Contradictions
 
