@@ -29,6 +29,10 @@ Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budg
       work_(std::make_shared<Work>(this, Combiner(budget))) {
   parts_.reserve(scatter.parts().size());
   work_->reports.reserve(scatter.parts().size());
+  // Copying a pointer locks its count, just before the report, and so would wait for each miss in turn.
+  for (const Scatter::Part& part : scatter.parts()) {
+    if (part.report) __builtin_prefetch(reinterpret_cast<const char*>(part.report.get()) - sizeof(std::size_t), 1);
+  }
   for (std::uint32_t part = 0; part < scatter.parts().size(); ++part) {
     if (!scatter.parts()[part].report) continue;
     parts_.push_back(part);

@@ -160,7 +160,9 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     // If this relay fails too, the router then knows a follower that will do.
     if (is_detour) router_.doubt(group_of(targets.partitions.front()));
     const auto tag = static_cast<std::uint32_t>(parts_.size());
-    Part& part = parts_.emplace_back(node, targets.partitions, legs);
+    Part& part = parts_.emplace_back(node);
+    part.partitions.assign(targets.partitions.begin(), targets.partitions.end());
+    part.legs = legs;
     Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};
     order.witnessed = !order.legs.empty() && retries_ == 0;
     order.priority = scope_.priority;

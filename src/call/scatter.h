@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <deque>
 #include <memory>
@@ -20,13 +22,13 @@ class Scatter final : Waves::Asker {
   // One order and, once the gate has taken it, its reply.
   struct Part {
     NodeId host;  // Or relay.
-    std::vector<PartitionId> partitions;
+    absl::InlinedVector<PartitionId, 6> partitions;
     std::vector<Leg> legs;
     AskId ask;  // While it is out.
     std::shared_ptr<const Report> report;
 
     std::span<const PartitionId> led_partitions() const {
-      return legs.empty() ? partitions : std::span<const PartitionId>();
+      return legs.empty() ? std::span(partitions) : std::span<const PartitionId>();
     }
   };
 
@@ -90,6 +92,7 @@ class Scatter final : Waves::Asker {
   void time(const Report& taken);
 
   void on_report(std::uint32_t tag, Report report) override;
+  void prefetch(std::uint32_t tag) const override { prefetch_all(parts_[tag]); }
   void on_lost(std::uint32_t tag) override;
   std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].led_partitions(); }
   bool takes_witnesses() const override { return retries_ == 0; }

@@ -34,7 +34,11 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       router_(cluster.router()),
       proposer_(cluster.proposer()),
       paths_(env.limits, env.self, env.loop.random()),
-      witnesses_(env, [this](Report report, bool passed) { on_witnessed(std::move(report), passed); }),
+      witnesses_(env,
+                 [this](Report report, bool passed) {
+                   asks_.prefetch(report.id);
+                   judged_.emplace_back(std::move(report), passed);
+                 }),
       last_id_(env.loop.random() >> 1),
       in_flight_{last_id_, last_id_},
       wave_timer_(env.loop),
@@ -178,19 +182,35 @@ void Waves::add_poll(std::int64_t reached) {
   }
 }
 
-void Waves::add_direct_poll(std::int64_t reached) {
+Witnesses::Opened Waves::add_direct_poll(std::int64_t reached) {
   const std::vector<NodeId> hosts = paths_.direct_tour(reached);
-  if (hosts.empty()) return;
+  if (hosts.empty()) return {};
   const Witnesses::Opened opened = witnesses_.open_poll();
-  for (const NodeId node : outgoing_) {
-    for (Order& order : hosts_[node].outbox.orders) {
-      const auto ask = asks_.find(order.id);
-      if (!order.legs.empty() || ask == asks_.end() || !ask->second.asker->takes_witnesses()) continue;
-      order.witnessed = true;
-      ask->second.poll = opened;
-    }
-  }
   for (const NodeId host : hosts) poll(host, {env_.self, opened.id});
+  return opened;
+}
+
+void Waves::send(NodeId node, Wave& wave, Witnesses::Opened direct_poll) {
+  for (const Order& order : wave.orders) {
+    if (direct_poll.id) asks_.prefetch(order.id);
+    __builtin_prefetch(order.job.data());
+    __builtin_prefetch(order.job.data() + order.job.size());
+    __builtin_prefetch(order.targets.partitions.data());
+  }
+  for (Order& order : wave.orders) {
+    if (!direct_poll.id || !order.legs.empty()) continue;
+    const auto ask = asks_.find(order.id);
+    if (ask == asks_.end() || !ask->second.asker->takes_witnesses()) continue;
+    order.witnessed = true;
+    ask->second.poll = direct_poll;
+  }
+  wave.hold_us = hold_.count();
+  bus_.send(node, wave);
+  wave.orders.clear();
+  wave.questions.clear();
+  wave.releases.clear();
+  wave.polls.clear();
+  wave.withdrawals.clear();
 }
 
 void Waves::send_wave() {
@@ -203,7 +223,8 @@ void Waves::send_wave() {
   const auto own_gap = std::chrono::duration_cast<Duration>(env_.limits.wave_gap * std::sqrt(reached));
   const bool is_wide = own_gap >= kWideGap;
   if (relayed > 0) add_poll(relayed);
-  if (is_wide && 2 * relayed < reached) add_direct_poll(reached);
+  const bool is_wide_and_direct = is_wide && 2 * relayed < reached;
+  const Witnesses::Opened direct_poll = is_wide_and_direct ? add_direct_poll(reached) : Witnesses::Opened();
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
   for (const auto& departure : departures_) {
@@ -215,7 +236,7 @@ void Waves::send_wave() {
   const Duration longest_gap = std::clamp(env_.limits.doubt_host_after, gap, kMostGaps * gap);
   // A reply may be held twice on its way, so a longer hold than this would feed on itself.
   const Duration hold = std::max(gap, std::min(now - in_flight_.sent, longest_gap) / 4);
-  if (is_wide && busy_ && 2 * relayed < reached) proposer_.follow_waves(longest_gap);
+  if (is_wide_and_direct && busy_) proposer_.follow_waves(longest_gap);
   in_flight_ = {in_flight_.last, last_id_, 0, now, now + gap, now + longest_gap};
   // A host that is asked directly must speak up before it is doubted.
   hold_ = std::max(relayed > 0 ? hold : std::min(hold, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));
@@ -226,13 +247,7 @@ void Waves::send_wave() {
     host.awaited = (std::exchange(host.unsent_asks, 0) + 1) / 2;
     in_flight_.awaited += host.awaited > 0 ? 1 : 0;
     if (!host.owes_reply()) host.heard = now;
-    host.outbox.hold_us = hold_.count();
-    bus_.send(node, host.outbox);
-    host.outbox.orders.clear();
-    host.outbox.questions.clear();
-    host.outbox.releases.clear();
-    host.outbox.polls.clear();
-    host.outbox.withdrawals.clear();
+    send(node, host.outbox, direct_poll);
   }
   outgoing_.clear();
   paths_.on_wave_sent();
@@ -243,11 +258,12 @@ void Waves::on_replies(NodeId from, Replies replies) {
   Host& host = hosts_[from];
   host.heard = env_.loop.now();
   host.crowded = replies.crowded;
+  for (const Report& report : replies.reports) asks_.prefetch(report.id);
   for (Testimony& testimony : replies.testimonies) {
     testimony.coordinator == env_.self ? witnesses_.take(testimony) : testimony_listener_(std::move(testimony));
   }
   for (Report& report : replies.reports) on_report(from, std::move(report));
-  witnesses_.review();
+  review_witnessed();
   for (Answer& answer : replies.answers) {
     if (const auto ask = close_ask(answer.id, from)) ask->asker->on_answer(ask->tag, std::move(answer.bytes));
   }
@@ -267,6 +283,16 @@ void Waves::on_report(NodeId from, Report report) {
   witnesses_.hold(std::move(report), ask->poll);
 }
 
+void Waves::review_witnessed() {
+  witnesses_.review();
+  for (const auto& [report, passed] : judged_) {
+    if (const auto ask = asks_.find(report.id); ask != asks_.end()) ask->second.asker->prefetch(ask->second.tag);
+    __builtin_prefetch(report.covered.data());
+  }
+  for (auto& [report, passed] : judged_) on_witnessed(std::move(report), passed);
+  judged_.clear();
+}
+
 void Waves::on_witnessed(Report report, bool passed) {
   const auto ask = close_ask(report.id, NodeId{});
   const auto keeper = keepers_.extract(report.id);
@@ -275,7 +301,7 @@ void Waves::on_witnessed(Report report, bool passed) {
 }
 
 void Waves::watch() {
-  witnesses_.review();
+  review_witnessed();
   const Instant now = env_.loop.now();
   absl::flat_hash_set<NodeId> silent;
   absl::flat_hash_set<NodeId> halting;

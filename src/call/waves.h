@@ -17,6 +17,13 @@ class Counter;
 
 namespace th {
 
+// A coordinator writes a call's orders host by host, and takes a host's reports call by call. So with hundreds of
+// hosts, each step would wait for memory.
+inline void prefetch_all(const auto& object) {
+  __builtin_prefetch(&object);
+  __builtin_prefetch(reinterpret_cast<const char*>(&object + 1) - 1);
+}
+
 // Carries orders and questions to hosts and their replies back, in one message a host for all calls. Loop thread only.
 //
 // A lone call leaves at once. Under load one wave is in flight: the next leaves when each node has answered half
@@ -30,6 +37,8 @@ class Waves {
     virtual ~Asker() = default;
     // It has to release the report's kept tallies.
     virtual void on_report(std::uint32_t /*tag*/, Report /*report*/) {}
+    // The report is about to come.
+    virtual void prefetch(std::uint32_t /*tag*/) const {}
     virtual void on_answer(std::uint32_t /*tag*/, Result<Bytes> /*answer*/) {}
     // The partitions that a host was asked for directly. If it is silent and one of them has a new leader, the ask is
     // lost. An ask without any, to or from a relay, is lost after the hold and Limits::suspect_after of silence, and
@@ -117,10 +126,12 @@ class Waves {
   void schedule_wave();
   void note_closed(AskId id, Host& host);
   void add_poll(std::int64_t reached);
-  void add_direct_poll(std::int64_t reached);
+  Witnesses::Opened add_direct_poll(std::int64_t reached);
+  void send(NodeId node, Wave& wave, Witnesses::Opened direct_poll);
   void send_wave();
   void send_old_releases();
   void on_report(NodeId from, Report report);
+  void review_witnessed();
   void on_witnessed(Report report, bool passed);
   void on_replies(NodeId from, Replies replies);
   void watch();
@@ -137,7 +148,8 @@ class Waves {
   Fn<void(Testimony)> testimony_listener_;
   AskId last_id_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
   absl::flat_hash_map<AskId, Ask> asks_;
-  absl::flat_hash_map<AskId, NodeId> keepers_;  // Of the tallies of reports that wait for the witnesses.
+  absl::flat_hash_map<AskId, NodeId> keepers_;   // Of the tallies of reports that wait for the witnesses.
+  std::vector<std::pair<Report, bool>> judged_;  // By the witnesses: whether each has passed.
   std::unordered_map<NodeId, Host> hosts_;
   std::vector<NodeId> outgoing_;
   std::vector<std::weak_ptr<Instant>> departures_;

@@ -92,22 +92,22 @@ void Witnesses::review() {
     first_overdue_at_ = Instant::max();
     for (Slot& slot : slots_) make_due(slot);
   }
-  while (!due_.empty()) {
-    for (Held& held : std::exchange(due_, {})) {
-      const std::optional<bool> passed = judge(held, now);
-      if (!passed) {
-        first_overdue_at_ = std::min(first_overdue_at_, held.overdue_at);
-        slot_of(held.report.covered[held.passed].partition).held.push_back(std::move(held));
-        continue;
-      }
-      if (*passed) {
-        TH_PROBE("witnesses.passed");
-      } else {
-        TH_PROBE("witnesses.failed");
-      }
-      release_(std::move(held.report), *passed);
+  for (const Held& held : due_) __builtin_prefetch(held.report.covered.data());
+  for (Held& held : due_) {
+    const std::optional<bool> passed = judge(held, now);
+    if (!passed) {
+      first_overdue_at_ = std::min(first_overdue_at_, held.overdue_at);
+      slot_of(held.report.covered[held.passed].partition).held.push_back(std::move(held));
+      continue;
     }
+    if (*passed) {
+      TH_PROBE("witnesses.passed");
+    } else {
+      TH_PROBE("witnesses.failed");
+    }
+    release_(std::move(held.report), *passed);
   }
+  due_.clear();
 }
 
 }  // namespace th

@@ -19,7 +19,7 @@ namespace th {
 // round it would ignore a leader whose folder has since run elsewhere, and so it must here.
 class Witnesses {
  public:
-  // `release` gets each report back, and whether it passed. It may call hold().
+  // `release` gets each report back, and whether it passed. It must not call this object.
   Witnesses(Env& env, Fn<void(Report, bool passed)> release);
 
   struct Opened {
