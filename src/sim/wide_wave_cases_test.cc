@@ -60,6 +60,7 @@ TEST_P(WideWaves, ASmallWriteTravelsWithCallsAndOutlastsThem) {
   keep_calling(200ms);
   std::set<Lane> lanes;
   drop("watch", [&](const Packet& it) {
+    if (it.from == it.to) return false;
     const auto outcomes = read<cluster::Proposed>(it);  // One without entries tells the host's time.
     if (is<cluster::Propose>(it) || (outcomes && !outcomes->entries.empty())) lanes.insert(it.lane);
     return false;
