@@ -246,6 +246,7 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
   job.orderings = std::move(plan.orderings);
   TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
   BoundPlan bound{.stage = plan.stage, .job = encode(job)};
+  bound.is_composite = job.is_composite();
   bound.is_ranking = !job.orderings.empty() ||
                      std::ranges::any_of(job.ranks, [](abi::Rank rank) { return rank.keep != abi::kKeepAll; });
   const PlanRoom room = room_for_plan(scope, limits);

@@ -33,6 +33,7 @@ struct BoundPlan {
   Targets targets;  // Ascending.
   Bytes state;
   bool is_ranking = false;                             // Only its best keys need to reach the coordinator.
+  bool is_composite = false;                           // As its job.
   Bytes forecast;                                      // As in the job.
   std::optional<std::array<std::uint64_t, 4>> topics;  // Of its forecasts, if a worker has found them for the loop.
   std::shared_ptr<const query::Round> round;           // If it is a stage of a query, which has its own program.

@@ -146,11 +146,14 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     if (way.via && retries_ > 0) waves_.paths().shun(way.to, env_.loop.now());
     return Paths::Wanted{position, way.to, way.via};
   });
+  // Stored sums belong to single partitions. For those, a second order would only cost the stand-in time.
+  const bool sets_apart = grouping_ == Grouping::stand_ins_apart && !plan_.targets.keys &&
+                          (router_.hosts_keep_sets() || plan_.is_composite || scope_.is_query);
   for (Paths::Wanted& one : wanted) {
     const NodeId preferred = preferred_leader(partitions()[one.position]);
     if (one.host == preferred) continue;
     stood_in_for_.insert(preferred);
-    if (grouping_ == Grouping::stand_ins_apart && !plan_.targets.keys) one.in_place_of = preferred;
+    if (sets_apart) one.in_place_of = preferred;
   }
   const Instant now = env_.loop.now();
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);

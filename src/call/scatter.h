@@ -34,7 +34,7 @@ class Scatter final : Waves::Asker {
 
   // Which partitions share an order, and so a merge on their host. They are tried in this order.
   enum class Grouping : std::uint8_t {
-    stand_ins_apart,  // Those of one leader, but what it has inherited goes apart, so its running tallies stay of use.
+    stand_ins_apart,  // Those of one leader, but what it has inherited goes apart if that keeps its caches of use.
     by_leader,
     as_planned,  // Those that also have the same preferred leader. No merge is then larger than in a healthy cluster.
     in_small_shares,   // A few of one leader, for when the preferred leaders have changed for a node that is away.

@@ -15,6 +15,8 @@ constexpr Duration kReleaseWait = 250ms;   // Waves wait one to two of these, in
 constexpr std::size_t kFewHosts = 8;       // This many may well fail together, as in a rack.
 // A wave that stays out holds up the next for at most this many of the least gaps. Messages are then too few to matter.
 constexpr int kMostGaps = 16;
+// Among many hosts some are always in a bad moment. A call waits for those once, and must not do so before it leaves.
+constexpr std::size_t kHostsForAStraggler = 5;
 // A relay's loop passes a whole wave on in one turn, and its replicas' writes wait meanwhile. So a wave with this many
 // asks for one relay does not wait for the last, and the next goes to another relay. journal/relay-turns.md has
 // figures.
@@ -49,6 +51,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
   paths_.follow(*cluster.catalog());
   cluster.on_catalog([this, &cluster] { paths_.follow(*cluster.catalog()); });
   router_.on_change([this] {
+    leader_changed_at_ = env_.loop.now();
     if (watch_timer_.pending() && env_.loop.now() - found_silence_at_ < 2 * kWatchInterval)
       watch_timer_.start(0us, [this] { watch(); });
   });
@@ -249,6 +252,7 @@ void Waves::send_wave() {
     if (!host.owes_reply()) host.heard = now;
     send(node, host.outbox, direct_poll);
   }
+  in_flight_.awaited -= in_flight_.awaited / kHostsForAStraggler;
   outgoing_.clear();
   paths_.on_wave_sent();
   waves_.Increment();
@@ -262,6 +266,8 @@ void Waves::on_replies(NodeId from, Replies replies) {
   for (Testimony& testimony : replies.testimonies) {
     testimony.coordinator == env_.self ? witnesses_.take(testimony) : testimony_listener_(std::move(testimony));
   }
+  if (!replies.reports.empty() && Duration(*replies.reports.back().queue_us) > env_.limits.doubt_host_after / 2)
+    host.mistrusted_until = host.heard + env_.limits.give_up_host_after;
   for (Report& report : replies.reports) on_report(from, std::move(report));
   review_witnessed();
   for (Answer& answer : replies.answers) {
@@ -329,8 +335,9 @@ void Waves::watch() {
       return near_home ? silence > env_.limits.peer_silence : is_hopeless(ask, silence);
     });
   }
-  // A host that runs in fits hands its partitions over, and would take long to work off the orders that it has.
-  if (!halting.empty()) lose(halting, [this](const Ask& ask) { return has_moved(ask); });
+  // A host that runs in fits or has a queue hands partitions over, and would take long to work off the orders that it
+  // has. Those for what it keeps do not lose their place there, which goes by their deadline.
+  if (!halting.empty() && now < leader_changed_at_ + env_.limits.give_up_host_after) take_back_moved(halting);
   if (!outgoing_.empty()) schedule_wave();
   if (!asks_.empty() || !keepers_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
 }
@@ -355,12 +362,28 @@ bool Waves::is_hopeless(const Ask& ask, Duration silence) {
   return has_moved(ask) || silence > env_.limits.give_up_host_after + (is_led ? 0us : env_.limits.doubt_host_after);
 }
 
-void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {
+std::vector<AskId> Waves::asks_of(const absl::flat_hash_set<NodeId>& hosts) const {
   std::vector<AskId> ids;
   for (const auto& [id, ask] : asks_) {
     if (hosts.contains(ask.host)) ids.push_back(id);
   }
   std::ranges::sort(ids);
+  return ids;
+}
+
+void Waves::take_back_moved(const absl::flat_hash_set<NodeId>& hosts) {
+  for (const AskId id : asks_of(hosts)) {
+    const auto found = asks_.find(id);
+    if (found == asks_.end() || !has_moved(found->second)) continue;
+    TH_PROBE("order_taken_back");
+    const Ask ask = found->second;
+    withdraw(id, Instant::max());
+    ask.asker->on_lost(ask.tag);
+  }
+}
+
+void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {
+  std::vector<AskId> ids = asks_of(hosts);
   std::erase_if(ids, [&](AskId id) { return !lost(asks_.at(id)); });
   for (const AskId id : ids) {
     const auto ask = close_ask(id, NodeId{});

@@ -26,9 +26,9 @@ inline void prefetch_all(const auto& object) {
 
 // Carries orders and questions to hosts and their replies back, in one message a host for all calls. Loop thread only.
 //
-// A lone call leaves at once. Under load one wave is in flight: the next leaves when each node has answered half
-// of its asks. So the fuller the slowest host is, the fewer messages take its time, and a dear call among cheap ones
-// delays none.
+// A lone call leaves at once. Under load one wave is in flight: the next leaves when four nodes in five have answered
+// half of their asks. So the fuller the hosts are, the fewer messages take their time, and neither a slow host nor a
+// dear call among cheap ones delays the next wave.
 class Waves {
  public:
   // Hears of its asks. `tag` is whatever it gave with the ask.
@@ -93,7 +93,7 @@ class Waves {
     std::size_t unsent_asks = 0;
     std::size_t awaited = 0;                    // Answers to the last wave, before the next may leave.
     Instant heard;                              // Or when it came to owe a reply.
-    Instant mistrusted_until = Instant::min();  // For having been silent.
+    Instant mistrusted_until = Instant::min();  // For having been silent, or having a queue.
     Instant releases_since;
     bool crowded = false;
     ReplyAssembly arriving;
@@ -137,6 +137,8 @@ class Waves {
   void watch();
   bool has_moved(const Ask& ask) const;
   bool is_hopeless(const Ask& ask, Duration silence);
+  std::vector<AskId> asks_of(const absl::flat_hash_set<NodeId>& hosts) const;
+  void take_back_moved(const absl::flat_hash_set<NodeId>& hosts);
   void lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost);
 
   Env& env_;
@@ -161,6 +163,7 @@ class Waves {
   Timer wave_timer_;
   Timer watch_timer_;
   Instant found_silence_at_;  // A new leader is then acted on at once.
+  Instant leader_changed_at_;
   Timer release_timer_;
   prometheus::Counter& waves_;
   prometheus::Counter& lost_;

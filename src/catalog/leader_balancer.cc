@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <set>
@@ -18,9 +19,12 @@ using Hefts = std::vector<double>;
 constexpr unsigned kLongestChain = 32;
 // Whoever takes over stays this far below the load that was relieved. So every step gains, and the search ends.
 constexpr double kLeastStep = 0.005;
-// A host this near to a fair share is left alone: it is one partition for one that leads 33. Goals also fall by this.
+// A host this near to a fair share is left alone: it is one partition for one that leads 33.
 constexpr double kNearEnough = 0.03;
-// Of a fair share. One very slow host sets a high goal, and takers that were filled up to it would have no room left.
+// So is one with this much of the load of a host that cannot be relieved, since every hand-over costs a cold cache.
+constexpr double kOfTheBusiest = 0.5;
+// Of a fair share. One very heavy partition sets a high goal, and takers that were filled up to it would have no room
+// left.
 constexpr double kRoomyTaker = 1.3;
 // One host in this many may stand by. It is worth this much more on the busiest host, and thrice that once it is there.
 constexpr std::size_t kHostsPerStandby = 5;
@@ -38,7 +42,7 @@ Hefts hefts_of(const Nodes& leaders, const Loads& loads) {
       hefts[at] = std::max(hefts[at], amounts[at] * static_cast<double>(leaders.size()) / total);
   };
   raise_to(loads.weights);
-  if (leaders.size() >= kHostsPerStandby) raise_to(loads.covered_rows);
+  if (leaders.size() >= kHostsPerStandby) raise_to(loads.rows);
   return hefts;
 }
 
@@ -49,7 +53,7 @@ class Leveler {
       : partitions_(partitions), weights_(loads.weights), candidates_(partitions.size()), leader_(partitions.size()) {
     std::map<NodeId, Host*> by_id;
     hosts_.reserve(leaders.size());
-    for (const NodeId id : leaders) by_id[id] = &hosts_.emplace_back(id, loads.of(id));
+    for (const NodeId id : leaders) by_id[id] = &hosts_.emplace_back(id);
     for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
       if (!by_id.contains(partitions[partition].front())) continue;
       for (const NodeId member : partitions[partition]) {
@@ -67,16 +71,11 @@ class Leveler {
     }
   }
 
-  Leveled run(Leveling leveling) {
+  Leveled run() {
     if (hosts_.empty()) return {};
     Leveled leveled{.fair = fair_load(), .most_before = most()};
     fair_ = leveled.fair;
-    const double goal = std::max((1 + kNearEnough) * leveled.fair, leveling.of_busiest * heaviest_alone());
-    if (leveling.price > 0) {
-      descend_while_it_pays(goal, leveling);
-    } else {
-      descend(goal, leveling.of_busiest);
-    }
+    descend(std::max((1 + kNearEnough) * leveled.fair, kOfTheBusiest * heaviest_alone()));
     for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
       std::vector<NodeId>& members = partitions_[partition];
       if (leader_[partition]) std::iter_swap(members.begin(), std::ranges::find(members, leader_[partition]->id));
@@ -88,15 +87,12 @@ class Leveler {
  private:
   struct Host {
     NodeId id;
-    HostCost cost;
     std::set<std::pair<double, std::size_t>> led;  // Weight and partition.
     double weight = 0;
     bool stuck = false;
     std::uint64_t seen_in = 0;  // A search.
 
-    double load() const { return led.empty() ? 0 : load_with(0); }
-    double load_with(double more) const { return load_of(weight + more); }
-    double load_of(double total) const { return cost.base + cost.slowness * total; }
+    double load() const { return led.empty() ? 0 : weight; }
   };
 
   double most() const { return std::ranges::max_element(hosts_, {}, &Host::load)->load(); }
@@ -109,23 +105,14 @@ class Leveler {
   double fair_load() const {
     double total = 0;
     for (const Host& host : hosts_) total += host.weight;
-    double low = 0;
-    double high = most();
-    for (double middle = high / 2; low < middle && middle < high; middle = std::midpoint(low, high)) {
-      double room = 0;
-      for (const Host& host : hosts_) room += std::max(0.0, middle - host.cost.base) / host.cost.slowness;
-      (room < total ? low : high) = middle;
-    }
-    return high;
+    return total / static_cast<double>(hosts_.size());
   }
 
   // No choice of leaders gets below this.
   double heaviest_alone() const {
     double heaviest = 0;
     for (std::size_t partition = 0; partition < partitions_.size(); ++partition) {
-      if (candidates_[partition].empty()) continue;
-      const auto alone = [&](const Host* host) { return host->load_of(weights_[partition]); };
-      heaviest = std::max(heaviest, alone(std::ranges::min(candidates_[partition], {}, alone)));
+      if (!candidates_[partition].empty()) heaviest = std::max(heaviest, weights_[partition]);
     }
     return heaviest;
   }
@@ -149,34 +136,15 @@ class Leveler {
     for (; trail_.size() > length; trail_.pop_back()) assign(trail_.back().first, *trail_.back().second);
   }
 
-  void descend(double goal, double of_busiest) {
+  void descend(double goal) {
     // Relieving the others may make room for a host that was stuck.
     for (std::vector<Host*> before; before != leader_;) {
       before = leader_;
-      make_pass(goal, of_busiest);
+      make_pass(goal);
     }
   }
 
-  // The first rungs concern a few hosts, and the last nearly all.
-  void descend_while_it_pays(double lowest, Leveling leveling) {
-    const std::vector<Host*> start = leader_;
-    const double top = most();
-    std::vector<Host*> best = start;
-    double least_cost = 1;
-    for (double goal = top; goal > lowest && most() <= goal;) {
-      goal = std::max(lowest, (1 - kNearEnough) * most());
-      descend(goal, leveling.of_busiest);
-      const double moved =
-          std::inner_product(start.begin(), start.end(), leader_.begin(), 0.0, std::plus(), std::not_equal_to());
-      const double cost = most() / top + leveling.price * moved / static_cast<double>(start.size());
-      if (cost < least_cost) std::tie(least_cost, best) = std::tie(cost, leader_);
-    }
-    for (std::size_t partition = 0; partition < best.size(); ++partition) {
-      if (best[partition] != leader_[partition]) assign(partition, *best[partition]);
-    }
-  }
-
-  void make_pass(double goal, double of_busiest) {
+  void make_pass(double goal) {
     goal_ = goal;
     for (Host& host : hosts_) host.stuck = false;
     for (;;) {
@@ -184,7 +152,7 @@ class Leveler {
       if (busiest.stuck || busiest.load() <= goal_) return;
       if (relieve(busiest)) continue;
       busiest.stuck = true;
-      goal_ = std::max(goal_, of_busiest * busiest.load());
+      goal_ = std::max(goal_, kOfTheBusiest * busiest.load());
     }
   }
 
@@ -208,7 +176,7 @@ class Leveler {
     if (links == 1) return false;
     for (const auto& [weight, partition] : std::vector(host.led.begin(), host.led.end())) {
       for (Host* taker : candidates_[partition]) {
-        if (weight == 0 || taker->seen_in == search_ || taker->load_of(weight) > limit || !takes_more(*taker)) continue;
+        if (weight == 0 || taker->seen_in == search_ || weight > limit || !takes_more(*taker)) continue;
         taker->seen_in = search_;
         const std::size_t before = trail_.size();
         hand_over(partition, *taker);
@@ -224,14 +192,14 @@ class Leveler {
   // Sheds an ordinary partition, or a lighter one if that is enough. Taking the heaviest would need fewer hand-overs,
   // but would gather them on a few hosts, where an error in their weights adds up.
   bool shed_directly(Host& host, double limit) {
-    const double excess = (host.load() - limit) / host.cost.slowness;
+    const double excess = host.load() - limit;
     const double enough = std::min(excess, host.weight / static_cast<double>(host.led.size()));
     std::optional<std::pair<double, double>> best_cost;
     std::pair<std::size_t, Host*> best;
     for (const auto& [weight, partition] : host.led) {
       for (Host* taker : candidates_[partition]) {
         if (!takes_more(*taker)) continue;
-        const std::pair cost(std::abs(weight - enough), taker->load_with(weight));
+        const std::pair cost(std::abs(weight - enough), taker->weight + weight);
         if (weight == 0 || taker == &host || cost.second > limit || (best_cost && cost >= *best_cost)) continue;
         best_cost = cost;
         best = {partition, taker};
@@ -307,16 +275,11 @@ bool clear_standbys(std::span<Nodes> partitions, const Nodes& standbys, Nodes ta
 
 }  // namespace
 
-HostCost Loads::of(NodeId host) const {
-  const auto found = hosts.find(host);
-  return found == hosts.end() ? typical : found->second;
-}
-
-Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders, const Loads& loads,
-                      Leveling leveling) {
+Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vector<NodeId>& leaders,
+                      const Loads& loads) {
   const std::vector<Nodes> before(partitions.begin(), partitions.end());
   const Hefts hefts = hefts_of(leaders, loads);
-  Leveled leveled = Leveler(partitions, leaders, loads, hefts).run(leveling);
+  Leveled leveled = Leveler(partitions, leaders, loads, hefts).run();
   if (leaders.empty()) return leveled;
   for (Nodes standbys = choose_standbys(before, partitions, leaders, loads, hefts); !standbys.empty();
        standbys.resize(standbys.size() / 2)) {
@@ -325,7 +288,7 @@ Leveled level_leaders(std::span<std::vector<NodeId>> partitions, const std::vect
     std::vector<Nodes> trial = before;
     if (!clear_standbys(trial, standbys, others, loads, hefts)) continue;
     const bool is_new = led_weights(before, loads).contains(standbys.front());
-    const double most = Leveler(trial, others, loads, hefts).run(leveling).most_after;
+    const double most = Leveler(trial, others, loads, hefts).run().most_after;
     if (most > (1 + (is_new ? 1 : 3) * kStandbyWorth) * leveled.most_after) continue;
     std::ranges::move(trial, partitions.begin());
     leveled.most_after = most;

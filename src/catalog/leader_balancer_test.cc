@@ -34,7 +34,7 @@ double most_load(const Placement& partitions, const Loads& loads) {
   std::map<NodeId, double> led;
   for (std::size_t i = 0; i < partitions.size(); ++i) led[partitions[i].front()] += loads.weights[i];
   double most = 0;
-  for (const auto& [id, weight] : led) most = std::max(most, loads.of(id).base + loads.of(id).slowness * weight);
+  for (const auto& [id, weight] : led) most = std::max(most, weight);
   return most;
 }
 
@@ -49,53 +49,35 @@ Catalog planned(std::uint32_t nodes, std::uint32_t partitions) {
 
 Placement partitions_of(const Placement& all) { return {all.begin() + kFirstPartitionGroup, all.end()}; }
 
-// Weights of about 1, but for a few that follow Zipf 0.8 from `hottest` down, and hosts that differ up to `spread`.
-Loads skewed(std::uint32_t nodes, std::size_t partitions, double hottest, double spread, std::mt19937_64& random) {
+// Weights of about 1, but for a few that follow Zipf 0.8 from `hottest` down.
+Loads skewed(std::size_t partitions, double hottest, std::mt19937_64& random) {
   Loads loads;
   for (std::size_t rank = 1; rank <= partitions; ++rank) loads.weights.push_back(0.8 + hottest * std::pow(rank, -0.8));
   std::ranges::shuffle(loads.weights, random);
-  for (const NodeId id : first_nodes(nodes)) {
-    loads.hosts[id].slowness = std::uniform_real_distribution(1.0, spread + 1e-9)(random);
-  }
   return loads;
 }
 
 TEST(LevelingLeaders, PassesPartitionsAlongAChain) {
   Placement partitions = partitions_of({{1}, {1, 2}, {2, 3}, {3, 4}});
-  const Leveled leveled = level_leaders(partitions, first_nodes(4), {.weights = {3, 3, 3, 3}}, {});
+  const Leveled leveled = level_leaders(partitions, first_nodes(4), {.weights = {3, 3, 3, 3}});
   EXPECT_EQ(leaders_of(partitions), std::vector<std::uint32_t>({1, 2, 3, 4}));
   EXPECT_EQ(leveled.most_before, 6);
   EXPECT_EQ(leveled.most_after, 3);
 }
 
-TEST(LevelingLeaders, ClearsAFastHostForTheHottestPartition) {
-  Placement partitions = partitions_of({{1, 2}, {2, 1}, {2, 3}, {2, 3}});
-  const Loads loads{.weights = {10, 1, 1, 1}, .hosts = {{NodeId(1), {.slowness = 2}}}};
-  EXPECT_EQ(level_leaders(partitions, first_nodes(3), loads, {}).most_after, 10);
-  EXPECT_EQ(leaders_of(partitions), std::vector<std::uint32_t>({2, 1, 3, 3}));
-}
-
-TEST(LevelingLeaders, SparesAHostThatHasOtherWork) {
-  Placement partitions = partitions_of({{1, 2}, {1, 2}, {2, 1}, {2, 1}});
-  const Loads loads{.weights = {1, 1, 1, 1}, .hosts = {{NodeId(1), {.base = 2}}}};
-  EXPECT_EQ(level_leaders(partitions, first_nodes(2), loads, {}).most_after, 3);
-}
-
-TEST(LevelingLeaders, MakesOnlyTheHandOversThatPayTheirPrice) {
-  for (const auto [price, most] : {std::pair(0.5, 12.0), {1.5, 14.0}, {5.0, 22.0}}) {
-    Placement partitions = partitions_of({{1, 2}, {1, 2}, {3, 4}, {3, 4}, {3, 4}, {3, 4}, {3, 4}, {4}, {5}, {5}});
-    const Loads loads{.weights = {12, 10, 3, 3, 3, 3, 2, 1, 1, 1}};
-    EXPECT_EQ(level_leaders(partitions, first_nodes(5), loads, {.of_busiest = 1, .price = price}).most_after, most);
-  }
+TEST(LevelingLeaders, ClearsAHostForTheHottestPartition) {
+  Placement partitions = partitions_of({{2, 1}, {2, 1}, {2, 3}, {2, 3}});
+  EXPECT_EQ(level_leaders(partitions, first_nodes(3), {.weights = {10, 1, 1, 1}}).most_after, 10);
+  EXPECT_EQ(std::ranges::count(leaders_of(partitions), partitions[0].front().value), 1);
 }
 
 TEST(LevelingLeaders, LeavesOtherNodesOut) {
   Placement partitions = partitions_of({{1, 3}, {1, 3}, {3, 2}, {3, 2}});
   const Placement before = partitions;
-  level_leaders(partitions, first_nodes(2), {.weights = {1, 1, 1, 1}}, {});
+  level_leaders(partitions, first_nodes(2), {.weights = {1, 1, 1, 1}});
   EXPECT_EQ(partitions, before);
-  level_leaders(partitions, {}, {.weights = {1, 1, 1, 1}}, {});
-  level_leaders(partitions, first_nodes(3), {.weights = {0, 0, 0, 0}}, {});
+  level_leaders(partitions, {}, {.weights = {1, 1, 1, 1}});
+  level_leaders(partitions, first_nodes(3), {.weights = {0, 0, 0, 0}});
   EXPECT_EQ(partitions, before);
 }
 
@@ -105,7 +87,7 @@ TEST(LevelingLeaders, ComesNearTheBestOfAllChoices) {
   double sum = 0;
   for (std::uint64_t seed = 0; seed < 30; ++seed) {
     std::mt19937_64 random(seed);
-    const Loads loads = skewed(4, kPartitions, 3, 2, random);
+    const Loads loads = skewed(kPartitions, 3, random);
     double best = INFINITY;
     for (int choice = 0; choice < 19683; ++choice) {
       Placement tried = first;
@@ -113,7 +95,7 @@ TEST(LevelingLeaders, ComesNearTheBestOfAllChoices) {
       best = std::min(best, most_load(tried, loads));
     }
     Placement partitions = first;
-    const double ratio = level_leaders(partitions, first_nodes(4), loads, {}).most_after / best;
+    const double ratio = level_leaders(partitions, first_nodes(4), loads).most_after / best;
     EXPECT_LE(ratio, 1.2) << seed;
     sum += ratio;
   }
@@ -122,49 +104,48 @@ TEST(LevelingLeaders, ComesNearTheBestOfAllChoices) {
 
 struct Shape {
   std::uint32_t nodes, partitions;
-  double hottest, spread, within;
+  double hottest, within;
 };
 using LevelingAtScale = testing::TestWithParam<Shape>;
 
 TEST_P(LevelingAtScale, ComesNearALowerBoundAndStaysThere) {
-  const auto [nodes, count, hottest, spread, within] = GetParam();
+  const auto [nodes, count, hottest, within] = GetParam();
   const Placement first = partitions_of(planned(nodes, count).placement);
   for (std::uint64_t seed = 0; seed < 3; ++seed) {
     std::mt19937_64 random(seed);
-    const Loads loads = skewed(nodes, count, hottest, spread, random);
+    const Loads loads = skewed(count, hottest, random);
     Placement partitions = first;
-    const Leveled leveled = level_leaders(partitions, first_nodes(nodes), loads, {});
+    const Leveled leveled = level_leaders(partitions, first_nodes(nodes), loads);
     double bound = leveled.fair;
     std::size_t moved = 0;
     for (std::size_t i = 0; i < count; ++i) {
       ASSERT_TRUE(std::ranges::is_permutation(partitions[i], first[i]));
       moved += partitions[i] != first[i] ? 1 : 0;
-      const auto alone = [&](NodeId id) { return loads.of(id).slowness * loads.weights[i]; };
-      bound = std::max(bound, alone(std::ranges::min(first[i], {}, alone)));
+      bound = std::max(bound, loads.weights[i]);
     }
     fmt::print("{:.2f} to {:.2f} times the bound, with {} hand-overs\n", leveled.most_before / bound,
                leveled.most_after / bound, moved);
     EXPECT_NEAR(most_load(partitions, loads), leveled.most_after, 1e-6);
     EXPECT_LE(leveled.most_after, within * bound);
-    EXPECT_GE(level_leaders(partitions, first_nodes(nodes), loads, {}).most_after, 0.97 * leveled.most_after);
+    EXPECT_GE(level_leaders(partitions, first_nodes(nodes), loads).most_after, 0.97 * leveled.most_after);
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, LevelingAtScale,
-                         testing::Values(Shape{12, 1200, 10, 2, 1.03}, Shape{100, 1200, 10, 2, 1.15},
-                                         Shape{300, 1200, 10, 1, 1.001}, Shape{300, 1200, 10, 2, 1.001},
-                                         Shape{1000, 4000, 33, 2, 1.001}, Shape{1000, 4000, 0, 2, 1.25}));
+                         testing::Values(Shape{12, 1200, 10, 1.03}, Shape{100, 1200, 10, 1.15},
+                                         Shape{300, 1200, 10, 1.001}, Shape{1000, 4000, 33, 1.001},
+                                         Shape{1000, 4000, 0, 1.001}));
 
 TEST(PlanningWithLoads, KeepsLeadersUntilReplicasMove) {
   Catalog catalog = planned(12, 120);
   std::mt19937_64 random(catalog.partitions);
-  const PlanOptions options{.loads = skewed(12, 120, 4, 2, random)};
+  const PlanOptions options{.loads = skewed(120, 4, random)};
   EXPECT_EQ(plan_placement(catalog, options), catalog.placement);
 
   catalog.nodes[NodeId(5)].state = NodeState::draining;
   catalog.placement = plan_placement(catalog, options);
   Placement partitions = partitions_of(catalog.placement);
-  const Leveled again = level_leaders(partitions, partition_leaders(catalog, catalog.placement), *options.loads, {});
+  const Leveled again = level_leaders(partitions, partition_leaders(catalog, catalog.placement), *options.loads);
   EXPECT_LE(again.most_before, 1.1 * again.fair);
 }
 

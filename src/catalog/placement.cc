@@ -190,7 +190,7 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
     balancer.prefer_leaders(leaders);
     // While the replicas stay, only a clear gain moves a leader, and that is not judged here.
     const bool changed = !std::ranges::equal(partitions, catalog.placement | std::views::drop(kFirstPartitionGroup));
-    if (changed) level_leaders(partitions, leaders, *options.loads, {});
+    if (changed) level_leaders(partitions, leaders, *options.loads);
   } else {
     balancer.balance_leaders(leaders);
   }

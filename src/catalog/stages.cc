@@ -66,12 +66,12 @@ std::deque<Placement> plan_stages(const Catalog& catalog, const Placement& targe
       interim[group] = staying(first[group], target[group], leaders);
     }
     const Loads weighed = loads.value_or(Loads{.weights = std::vector<double>(catalog.partitions, 1)});
-    const double interim_load = level_leaders(partitions_of(interim), leaders, weighed, {}).most_after;
+    const double interim_load = level_leaders(partitions_of(interim), leaders, weighed).most_after;
     stages.push_back(with_leaders_of(first, interim));
     stages.push_back(with_leaders_of(target, interim));
 
     Placement last = stages.back();
-    const double last_load = level_leaders(partitions_of(last), leaders, weighed, {}).most_after;
+    const double last_load = level_leaders(partitions_of(last), leaders, weighed).most_after;
     const bool all_able = std::ranges::equal(partitions_of(interim), std::span(target).subspan(kFirstPartitionGroup),
                                              [&](const Nodes& now, const Nodes& wanted) {
                                                return now.front() == wanted.front() || contains(leaders, now.front());

@@ -57,7 +57,7 @@ struct Cluster::Parts {
   cluster::Founder founder{context, enrolment};
   cluster::Joiner joiner{context, options.profile, enrolment, proposer, refresher};
   cluster::Contact contact{context};
-  LoadMeter meter{context.env, context.replicas};
+  LoadMeter meter{context.env};
   cluster::Steward steward{context, refresher, meter, restarts.was_stopped()};
   cluster::Retention retention{context, steward};
   cluster::Sweeper sweeper{context, enrolment, [this](const cluster::News& news) { return hear(news); }};

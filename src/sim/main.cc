@@ -62,6 +62,7 @@ void declare_options(CLI::App& app, Options& options) {
       {"scans", Bottleneck::scans}, {"relays", Bottleneck::relays}, {"gateways", Bottleneck::gateways}};
   app.add_option("--bottleneck", options.load.bottleneck, "With --overload: what is full first")
       ->transform(CLI::CheckedTransformer(bottlenecks));
+  app.add_flag("--fleet", options.load.is_fleet, "With --overload: the main job's shape, on machines that lose time");
   app.add_option("--goodput", options.goodput, "With --overload: calls a second [found by search]");
   app.add_option("--only", options.load_cases, "With --overload: the cases to run [all]");
   app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
@@ -150,7 +151,7 @@ bool report_overload(const Options& options) {
   shape.seed = options.zone.seed;
   const double goodput = options.goodput > 0 ? options.goodput : find_goodput(shape);
   fmt::print("goodput {:.0f} calls/s\n", goodput);
-  for (const auto& [name, load] : load_cases(goodput)) {
+  for (const auto& [name, load] : shape.is_fleet ? fleet_cases(goodput) : load_cases(goodput)) {
     if (!options.load_cases.empty() && !contains(options.load_cases, name)) continue;
     const Result<LoadOutcome> outcome = offer(shape, load);
     fmt::print("{:<16} {}\n", name, outcome ? describe(*outcome, goodput) : "FAILED: " + outcome.error().detail);

@@ -11,11 +11,13 @@
 #include "sandbox/meter.h"
 #include "sim/requests.h"
 #include "sim/stage.h"
+#include "sim/theft.h"
 
 namespace th::sim {
 namespace {
 
 constexpr std::uint32_t kPartitionsAHost = 2;
+constexpr std::uint32_t kPartitionsOnAFleetsHost = 4;
 constexpr Duration kDeadline = 800ms;
 constexpr Duration kHedgeAfter = 250ms;  // As the benchmark's client, when a node is paused.
 constexpr Duration kStormsHedgeAfter = 400ms;
@@ -62,19 +64,28 @@ class Trial {
         gateways_(shape.gateways),
         stage_(shape.seed, {.nodes = shape.hosts + gateways_,
                             .gateways = gateways_,
-                            .partitions = kPartitionsAHost * shape.hosts,
+                            .partitions = (shape.is_fleet ? kPartitionsOnAFleetsHost : kPartitionsAHost) * shape.hosts,
                             .zones = 3}) {
-    world_.limits().relay_from_hosts = 9;
-    // Leaders stay where they are, so that every change of term is an election.
-    world_.limits().balance_above_percent = world_.limits().balance_from_rows = 1'000'000;
+    if (!shape.is_fleet) {
+      world_.limits().relay_from_hosts = 9;
+      // Leaders stay where they are, so that every change of term is an election.
+      world_.limits().balance_above_percent = world_.limits().balance_from_rows = 1'000'000;
+    }
     for (const NodeId id : bed_.nodes()) bed_.host(id).pace = pace_of(id.value <= gateways_, shape.bottleneck);
     guest_meter = [](std::string_view input, bool reads_rows) {
       const bool dear = input.ends_with(static_cast<char>(kDearMark));
+      if (reads_rows && !dear && partition_meter != nullptr) return;
       fake::Cpu::spend(!reads_rows ? kHandlerCost : dear ? kDearPartitionCost : kPartitionCost);
     };
+    if (!shape.is_fleet) return;
+    // A fifth of an order's cost is the same for any number of partitions. None of it is booked to just one of them.
+    partition_meter = [](std::size_t count) { fake::Cpu::spend(kPartitionCost * static_cast<int>(count + 1)); };
   }
   Trial(const Trial&) = delete;
-  ~Trial() { guest_meter = nullptr; }
+  ~Trial() {
+    guest_meter = nullptr;
+    partition_meter = nullptr;
+  }
 
   Result<LoadOutcome> run() {
     if (!set_up()) return fail(Code::failed, "violation", "{}", bed_.verdict().violation());
@@ -154,6 +165,10 @@ class Trial {
     for (Duration at = 1s; load_.fault == LoadFault::host_erratic && begin_ + at < end_; at += 2s) {
       world_.after(at, [this, host] { bed_.host(host).set_cpu_share(1.0 / 3); });
       world_.after(at + 1s, [this, host] { bed_.host(host).set_cpu_share(1); });
+    }
+    if (load_.fault == LoadFault::theft) {
+      const std::vector<NodeId> nodes = bed_.nodes();
+      theft_.emplace(bed_, std::vector(nodes.begin() + gateways_, nodes.end()), end_);
     }
     if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
     if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
@@ -263,6 +278,7 @@ class Trial {
   std::vector<Duration> answers_;
   std::vector<Duration> refusals_;
   std::vector<Duration> writes_;
+  std::optional<Theft> theft_;
   Stage stage_;  // After what its pending requests use.
   Testbed& bed_ = stage_.bed;
   fake::World& world_ = bed_.world();
@@ -317,6 +333,21 @@ std::vector<std::pair<std::string, Load>> load_cases(double goodput) {
     cases.push_back({name, {.calm = peak, .phases = {{peak, 8s}}, .neighbour = neighbour}});
   }
   return cases;
+}
+
+std::vector<std::pair<std::string, Load>> fleet_cases(double goodput) {
+  const double peak = goodput / 2;
+  const auto robbed_at = [peak](double rate) {
+    return Load{.calm = peak, .phases = {{rate, 30s}}, .hedges = true, .fault = LoadFault::theft};
+  };
+  return {{"peak", {peak, {{peak, 5s}}}},
+          {"theft-low", robbed_at(0.2 * goodput)},
+          {"theft", robbed_at(peak)},
+          {"theft-high", robbed_at(0.65 * goodput)},
+          {"storm", {peak, {{3 * goodput, 10s}}, /*retries=*/true}},
+          {"theft-storm", {peak, {{3 * goodput, 20s}}, /*retries=*/true, /*hedges=*/false, LoadFault::theft}},
+          {"host-killed", {.calm = peak, .phases = {{0.7 * goodput, 8s}}, .fault = LoadFault::host_killed}},
+          {"dear", {.calm = peak, .phases = {{peak, 8s}}, .neighbour = {1, /*dear=*/true}}}};
 }
 
 std::string describe(const LoadOutcome& outcome, double goodput) {

@@ -18,6 +18,8 @@ struct LoadShape {
   std::uint32_t hosts = 12;
   Bottleneck bottleneck = Bottleneck::scans;
   std::uint32_t gateways = 3;
+  // As the fleet of the main job: four partitions a host, no relays, and hosts that lend their leaders.
+  bool is_fleet = false;
 };
 
 enum class LoadFault : std::uint8_t {
@@ -25,6 +27,7 @@ enum class LoadFault : std::uint8_t {
   host_killed,
   host_paused,
   host_erratic,  // Its scans get a third of their time in every other second.
+  theft,         // See sim/theft.h.
   gateway_paused,
   relay_link_cut,    // Between one gateway and one host.
   gateway_link_cut,  // Between two gateways.
@@ -65,8 +68,8 @@ struct LoadOutcome {
   Duration p99{};
   Duration refusal_p99{};  // Of each call's first.
   Duration write_p99{};
-  Duration recovery{};  // From the end of the phases to the last call that missed.
-  unsigned elections = 0;
+  Duration recovery{};     // From the end of the phases to the last call that missed.
+  unsigned elections = 0;  // And hand-overs.
 
   unsigned missed() const;
   double mean_on_time() const;
@@ -76,6 +79,7 @@ Result<LoadOutcome> offer(const LoadShape& shape, const Load& load);
 // The highest rate with 99.9% on time, within 5%.
 double find_goodput(const LoadShape& shape);
 std::vector<std::pair<std::string, Load>> load_cases(double goodput);
+std::vector<std::pair<std::string, Load>> fleet_cases(double goodput);
 std::string describe(const LoadOutcome& outcome, double goodput);
 
 }  // namespace th::sim

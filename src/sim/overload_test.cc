@@ -53,6 +53,15 @@ TEST_P(Overload, AGreedyPrincipalCostsAnotherNoCall) {
   EXPECT_LE(outcome.missed() * 1000, outcome.offered) << describe(outcome, kGoodputs.at(GetParam()));
 }
 
+class Fleet : public Overload {};
+
+TEST_F(Fleet, MissesNoCallWhileHostsLoseMostOfTheirTime) {
+  const Load load{.calm = 200, .phases = {{200, 12s}}, .hedges = true, .fault = LoadFault::theft};
+  const LoadOutcome outcome = offer({.hosts = 21, .is_fleet = true}, load).value();
+  EXPECT_EQ(outcome.missed(), 0U) << describe(outcome, 440);
+  EXPECT_LE(outcome.median, 100ms);
+}
+
 class ManyDoors : public Overload {};
 
 TEST_F(ManyDoors, DoNotMultiplyTheRetriesOfAStorm) {

@@ -56,7 +56,6 @@ inline constexpr auto kRequiredProbes = std::to_array<std::string_view>({
     "catalog.repeated_change",
     "cluster.damaged_copy",
     "cluster.formation_resumed",
-    "cluster.leaders_moved_by_load",
     "cluster.leaders_moved_by_rows",
     "cluster.next_stage",
     "cluster.notice_to_lead",

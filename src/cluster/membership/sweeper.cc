@@ -21,18 +21,12 @@ std::vector<NodeId> still_behind(std::vector<NodeId> nodes, const Sweeper::Beats
   return nodes;
 }
 
-// A node that was asked two ways gives its sample to the first, so that beat is the one to keep.
+// A node may have been asked two ways.
 Sweeper::Beats one_for_each(Sweeper::Beats beats) {
-  const auto span_us = [](const Beat& beat) { return beat.sample ? beat.sample->span_us : 0; };
-  std::map<NodeId, std::size_t> positions;
+  std::set<NodeId> seen;
   Sweeper::Beats kept;
   for (Beat& beat : beats) {
-    const auto [position, first] = positions.try_emplace(beat.member.node, kept.size());
-    if (first) {
-      kept.push_back(std::move(beat));
-    } else if (span_us(beat) > span_us(kept[position->second])) {
-      kept[position->second] = std::move(beat);
-    }
+    if (seen.insert(beat.member.node).second) kept.push_back(std::move(beat));
   }
   return kept;
 }

@@ -230,7 +230,8 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   }
   advance();
   Govern govern = decide(before, beats);
-  give_notice(govern.placed, beats);
+  notice_.hold_back(*context_.catalog, govern.placed, beats, context_.env.loop.now(),
+                    context_.env.limits.sums_patience);
   govern.time_us = timekeeper_.next(liveness_.wall_us());
   if (context_.catalog->lineage.empty()) govern.lineage_seed = context_.env.loop.random() | 1U;
   lease_.govern(govern, beats);
@@ -243,17 +244,6 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   commit(govern);
 }
 
-// A first move by measurements may be for a small gain, which is not worth cold leaders. The planner asks again if the
-// gain is large.
-void Governor::give_notice(Moves& moves, const std::vector<Beat>& beats) {
-  const Catalog& catalog = *context_.catalog;
-  if (notice_.hold_back(catalog, moves, beats, context_.env.loop.now(), context_.env.limits.sums_patience)) return;
-  if (!stage_is_optional_ || stages_.empty()) return;
-  log::info("the leaders stay, as their successors did not become warm");
-  stages_.front() = catalog.placement;
-  moves.clear();
-}
-
 void Governor::weigh(const std::vector<Beat>& beats) {
   const Instant now = context_.env.loop.now();
   sample_at_ = now + context_.env.limits.load_window - context_.env.limits.sweep_interval / 2;
@@ -261,20 +251,18 @@ void Governor::weigh(const std::vector<Beat>& beats) {
   for (const Beat& beat : beats) {
     if (beat.sample && context_.catalog->names(beat.member)) samples[beat.member.node] = *beat.sample;
   }
-  std::optional<LeaderReview> review =
-      leader_planner_.observe(context_.catalog.shared(), samples, liveness_.slow(), now);
+  std::optional<LeaderReview> review = leader_planner_.observe(context_.catalog.shared(), samples, liveness_.slow());
   if (total_stored_bytes() > 2 * planned_bytes_ + kGrowthWorthAPlan) plan_at_ = std::min(plan_at_, now);
   if (!review || planning_ || plan_due()) return;
   if (stages_.size() != 1 || stages_.front() != context_.catalog->placement) return;
   planning_ = true;
-  stage_is_optional_ = review->measured && review->extra_gain == 0 && review->held.empty();
   offload(
       context_.env, Pool::storage, [review = *std::move(review)] { return review.run(); },
       [this, serial = plan_serial_](const Moves& moves) {
         planning_ = false;
         if (serial != plan_serial_ || moves.empty()) return;
         for (const auto& [group, members] : moves) stages_.front()[group.value] = members;
-        leader_planner_.moved(context_.env.loop.now());
+        TH_PROBE("cluster.leaders_moved_by_rows");
         wake();
       });
 }
@@ -288,7 +276,6 @@ void Governor::plan() {
   planned_bytes_ = total_stored_bytes();
   PlanOptions options{context_.env.limits.coordinators, leader_planner_.stored_bytes(), leader_planner_.loads()};
   planning_ = true;
-  stage_is_optional_ = false;
   stages_.clear();
   plan_at_ = context_.env.loop.now() + kReplanInterval;
   offload(

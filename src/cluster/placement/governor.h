@@ -31,7 +31,6 @@ class Governor {
   bool look_into_strangers(const std::vector<Beat>& beats);
   void sweep();
   void swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples);
-  void give_notice(Moves& moves, const std::vector<Beat>& beats);
   void weigh(const std::vector<Beat>& beats);
   std::uint64_t total_stored_bytes() const;
   void plan();
@@ -72,7 +71,6 @@ class Governor {
   bool planning_ = false;
   std::uint64_t plan_serial_ = 0;
   std::deque<Placement> stages_;  // The first is under way, or reached. None without a plan for the present roster.
-  bool stage_is_optional_ = false;
   Instant stage_lasts_until_;
   Instant governed_at_;
 };

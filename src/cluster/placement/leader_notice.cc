@@ -6,7 +6,7 @@
 
 namespace th::cluster {
 
-bool LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now,
+void LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now,
                              Duration longest) {
   std::map<NodeId, std::vector<GroupId>> planned;
   for (const auto& [group, members] : moves) {
@@ -18,14 +18,13 @@ bool LeaderNotice::hold_back(const Catalog& catalog, Moves& moves, const std::ve
   const bool warm = planned == to_lead_ && std::ranges::none_of(beats, &Beat::warming);
   if (warm || now >= given_at_ + longest) {
     to_lead_.clear();
-    return warm;
+    return;
   }
   to_lead_ = std::move(planned);
   for (const auto& [node, groups] : to_lead_) {
     TH_PROBE("cluster.notice_to_lead");
     for (const GroupId group : groups) moves.erase(group);
   }
-  return true;
 }
 
 }  // namespace th::cluster

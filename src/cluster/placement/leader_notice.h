@@ -13,8 +13,7 @@ class LeaderNotice {
   // For the next sweep.
   const std::map<NodeId, std::vector<GroupId>>& to_lead() const { return to_lead_; }
   // After each sweep. Takes the changes that are to wait out of `moves`, until the notice has lasted for `longest`.
-  // Returns false if that has let them go to leaders that are not warm.
-  bool hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now, Duration longest);
+  void hold_back(const Catalog& catalog, Moves& moves, const std::vector<Beat>& beats, Instant now, Duration longest);
 
  private:
   std::map<NodeId, std::vector<GroupId>> to_lead_;

@@ -2,38 +2,53 @@
 
 #include <vector>
 
-#include "cluster/routing/protocol.h"
-#include "replica/replicas.h"
+#include "base/ids.h"
+#include "env/env.h"
 
 namespace th {
 
-// Counts the work that calls cause on this node, until the catalog's leader collects it. Loop thread only.
+// Counts the work that calls cause on this node. Loop thread only.
 class LoadMeter {
  public:
-  LoadMeter(Env& env, Replicas& replicas);
+  // What it reads of the scan workers. See Scheduler.
+  struct Workers {
+    Fn<Duration()> busy = [] { return Duration(); };
+    Fn<Duration()> busy_with_calls = [] { return Duration(); };
+    Fn<Duration()> queueing_delay = [] { return Duration(); };
+  };
+  // Since some time in the past.
+  struct Times {
+    Duration calls;  // Of the mean worker.
+    Duration loop;
+  };
 
-  // `busy` gives the time for which the scan workers have had work, summed over them.
-  void watch(Fn<Duration()> busy) { scan_busy_ = std::move(busy); }
-  // A function ran over the partition. Only work that `is_steady` goes into samples: where an expensive or failed call
+  explicit LoadMeter(Env& env) : env_(env) {}
+
+  void watch(Workers workers) { workers_ = std::move(workers); }
+  // A function ran over the partition. Work is not `is_steady` if its call was expensive or failed: where such a call
   // spends its time says little of the next.
-  void record(PartitionId partition, std::uint64_t rows, std::uint64_t run_us, bool is_steady);
+  void record(PartitionId partition, std::uint64_t run_us, bool is_steady);
   // All that was recorded for it.
   std::uint64_t run_us(PartitionId partition) const;
+  // The steady part of that, since the last time.
+  std::uint64_t take_steady_us(PartitionId partition);
 
   // For how long the node has worked, by its loop and by its scans, divided by its cores.
   Duration worked();
-
-  // What has happened since the last time, in the partitions that are led here now.
-  cluster::HostSample take();
+  Times times();
+  Duration queueing_delay() { return workers_.queueing_delay(); }
 
  private:
+  struct Recorded {
+    std::uint64_t all_us = 0;
+    std::uint64_t steady_us = 0;
+  };
+
+  Duration loop_busy() const { return env_.loop.now().time_since_epoch() - env_.loop.rested(); }
+
   Env& env_;
-  Replicas& replicas_;
-  Fn<Duration()> scan_busy_ = [] { return Duration{}; };
-  std::vector<cluster::PartitionSample> partitions_;  // By PartitionId, as is the next.
-  std::vector<std::uint64_t> run_us_;
-  Instant taken_at_;
-  Duration rested_;  // As of then.
+  Workers workers_;
+  std::vector<Recorded> partitions_;  // By PartitionId.
 };
 
 }  // namespace th

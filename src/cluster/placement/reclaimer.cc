@@ -21,8 +21,9 @@ Reclaimer::Reclaimer(Context context, Warmer& warmer, bool was_stopped)
       next_at_(started_at_ + (was_stopped ? 0us : context.env.limits.steady_after)) {
   context.catalog.on_change([this] {
     away_.clear();
+    std::erase_if(lent_, [this](GroupId group) { return !context_.catalog->prefers(group, context_.env.self); });
     for (GroupId group; group.value < context_.catalog->placement.size(); group = group.next()) {
-      if (context_.catalog->prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
+      if (!lent_.contains(group)) recall(group);
     }
     // Waiting for the next tick would spread the nodes' hand-overs over its length.
     if (!coming_.empty()) reclaim_if_due();
@@ -30,6 +31,16 @@ Reclaimer::Reclaimer(Context context, Warmer& warmer, bool was_stopped)
   });
   context.replicas.on_leader_change([this](GroupId group, LeaderHint hint) { on_leader_change(group, hint); });
   context.bus.on<Reclaim>([this](NodeId from, const Reclaim& reclaim) { hand_over(from, asked_[from] = reclaim); });
+}
+
+void Reclaimer::lend(GroupId group) {
+  away_.erase(group);
+  if (context_.catalog->prefers(group, context_.env.self)) lent_.insert(group);
+}
+
+void Reclaimer::recall(GroupId group) {
+  lent_.erase(group);
+  if (context_.catalog->prefers(group, context_.env.self) && !context_.replicas.leads(group)) away_.insert(group);
 }
 
 void Reclaimer::hand_over(NodeId to, const Reclaim& reclaim) {
@@ -61,7 +72,8 @@ void Reclaimer::on_leader_change(GroupId group, LeaderHint hint) {
   const bool has_lost_election = reclaimed && hint.term > reclaimed.mapped();
   if (hint.leader == context_.env.self) {
     away_.erase(group);
-  } else if ((away_.insert(group).second || has_lost_election) && willing_) {
+    lent_.erase(group);
+  } else if (!lent_.contains(group) && (away_.insert(group).second || has_lost_election) && willing_) {
     stumble();
   }
 }

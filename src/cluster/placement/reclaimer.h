@@ -23,6 +23,11 @@ class Reclaimer {
   // The placement is about to give these nodes these groups. Returns whether this one is still warming up for that.
   bool prepare(const std::map<NodeId, std::vector<GroupId>>& to_lead);
 
+  // It leaves a partition that is preferred here with whoever leads it, from lend() until recall().
+  void lend(GroupId group);
+  void recall(GroupId group);
+  const std::set<GroupId>& lent() const { return lent_; }
+
  private:
   void on_leader_change(GroupId group, LeaderHint hint);
   void hand_over(NodeId to, const Reclaim& reclaim);
@@ -38,7 +43,8 @@ class Reclaimer {
   Preparer preparer_;
   std::vector<PartitionId> prepared_;
   bool preparing_ = false;
-  std::set<GroupId> away_;                // Preferred here and led elsewhere.
+  std::set<GroupId> away_;  // Preferred here, led elsewhere and not lent.
+  std::set<GroupId> lent_;
   std::set<GroupId> been_home_;           // Seen under their preferred leader while this node was newly started.
   std::map<GroupId, Term> reclaimed_in_;  // The term of the leader that was asked, until another is known.
   std::vector<GroupId> coming_;

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "cluster/routing/drift.h"
+#include "partition/partition.h"
 
 namespace th::cluster {
 namespace {
@@ -76,6 +77,7 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter, bool w
       warmer_(context),
       heat_keeper_(context, warmer_),
       reclaimer_(context, warmer_, was_stopped),
+      lender_(context, meter, reclaimer_, [this](GroupId group) { return willing_ && is_warm(group); }),
       worked_(meter.worked()),
       timer_(context.env.loop) {
   context.catalog.on_change([this] {
@@ -135,14 +137,30 @@ Beat Steward::hear(const News& news) {
   beat.stock = stock();
   check_strays();
   beat.warming = reclaimer_.prepare(bulletin_->to_lead);
-  if (!bulletin_->wants_samples) return beat;
-  HostSample& sample = beat.sample.emplace(meter_.take());
-  for (const GroupId group : context_.replicas.groups()) {
-    const auto is_warm = [group](Cache& cache) { return cache.is_warm(partition_of(group)); };
-    if (kind_of(group) == GroupKind::partition && !std::ranges::all_of(caches_, is_warm))
-      sample.cold.push_back(partition_of(group));
-  }
+  if (bulletin_->wants_samples) beat.sample = take_sample();
   return beat;
+}
+
+bool Steward::is_warm(GroupId partition) {
+  return kind_of(partition) == GroupKind::partition &&
+         std::ranges::all_of(caches_, [partition](Cache& cache) { return cache.is_warm(partition_of(partition)); });
+}
+
+HostSample Steward::take_sample() {
+  HostSample sample;
+  for (const GroupId group : context_.replicas.groups()) {
+    if (kind_of(group) != GroupKind::partition) continue;
+    if (!is_warm(group)) sample.cold.push_back(partition_of(group));
+    // One that is still opening its files would seem empty.
+    const auto machine = context_.replicas.leads(group) ? context_.replicas.machine(group) : nullptr;
+    if (!machine) continue;
+    PartitionSample& led = sample.led[partition_of(group)];
+    if (const auto partition = std::dynamic_pointer_cast<Partition>(machine)) {
+      const auto version = partition->version();
+      led = {.stored_rows = version->stored_rows(), .stored_bytes = version->stored_bytes()};
+    }
+  }
+  return sample;
 }
 
 const Bulletin* Steward::bulletin() const {

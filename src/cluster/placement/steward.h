@@ -3,14 +3,14 @@
 #include <functional>
 
 #include "cluster/placement/heat_keeper.h"
-#include "cluster/placement/load_meter.h"
+#include "cluster/placement/lender.h"
 #include "cluster/placement/mover.h"
 #include "cluster/placement/reclaimer.h"
 
 namespace th::cluster {
 
 // This node's own part in the catalog's plans: it answers sweeps, decides whether the node should lead, and runs the
-// Mover and Reclaimer. Loop thread only.
+// Mover, Reclaimer and Lender. Loop thread only.
 class Steward {
  public:
   Steward(Context context, Refresher& refresher, LoadMeter& meter, bool was_stopped);
@@ -44,6 +44,8 @@ class Steward {
   void step_aside(Task done);
 
  private:
+  bool is_warm(GroupId partition);
+  HostSample take_sample();
   void tick();
   void probe_log();
   void follow_rebuild();
@@ -62,6 +64,7 @@ class Steward {
   Warmer warmer_;
   HeatKeeper heat_keeper_;
   Reclaimer reclaimer_;
+  Lender lender_;
   std::function<Stock()> stock_;
   std::optional<Bulletin> bulletin_;
   Instant bulletin_at_;

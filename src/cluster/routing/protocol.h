@@ -140,19 +140,19 @@ struct News {
 };
 
 struct PartitionSample {
-  std::uint64_t runs = 0;  // Of functions, as are the next two.
+  std::uint64_t runs = 0;  // This and the next two are of level 2, and stay zero.
   std::uint64_t rows = 0;
   std::uint64_t run_us = 0;
   std::uint64_t stored_rows = 0;
   std::uint64_t stored_bytes = 0;
 };
 
-// What a node has done since it was last asked.
+// What a node holds.
 struct HostSample {
-  std::int64_t span_us = 0;
+  std::int64_t span_us = 0;  // This and the next three are of level 2, and stay zero.
   std::uint32_t cores = 0;
-  std::int64_t loop_us = 0;  // For which the loop was busy.
-  std::int64_t scan_us = 0;  // Of the steady calls over the partitions that it leads, summed over the workers.
+  std::int64_t loop_us = 0;
+  std::int64_t scan_us = 0;
   std::map<PartitionId, PartitionSample> led;
   std::vector<PartitionId> cold;  // Its replicas, led or followed, whose caches have yet to be filled.
 };
@@ -223,6 +223,23 @@ using Heats = std::map<GroupId, Bytes>;
 struct AskHeat {
   static constexpr MessageKind kKind{223, Lane::calls};
   using Reply = Heats;
+  std::vector<GroupId> groups;
+};
+
+// How a host is placed to lead more. See Lender.
+struct Room {
+  std::int64_t wait_us = 0;  // Of its cheap orders.
+  double busy = 0;           // A share of its time,
+  double for_one_more = 0;   // and what an ordinary partition would add to that.
+  std::int64_t places = 0;   // For further partitions, whatever they cost.
+  bool has_calls = false;
+  std::vector<GroupId> unfit;  // Of those that it was asked about: it is behind in them, or cold.
+};
+
+// From level 3 on.
+struct AskRoom {
+  static constexpr MessageKind kKind{224, Lane::consensus};
+  using Reply = Room;
   std::vector<GroupId> groups;
 };
 

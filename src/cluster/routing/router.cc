@@ -38,10 +38,15 @@ void Router::follow_catalog() {
   guesses_.resize(catalog.placement.size());
   preferred_.resize(catalog.placement.size());
   coordinators_.clear();
+  hosts_keep_sets_ = false;
+  std::map<NodeId, std::uint32_t> shares;
   for (GroupId group; group.value < guesses_.size(); group = group.next()) {
     const std::vector<NodeId>& placed = catalog.placement[group.value];
     if (kind_of(group) == GroupKind::results) coordinators_.insert(placed.begin(), placed.end());
-    if (kind_of(group) == GroupKind::partition) note_planned_change(group);
+    if (kind_of(group) == GroupKind::partition) {
+      note_planned_change(group);
+      hosts_keep_sets_ |= ++shares[placed.front()] >= context_.env.limits.recent_rows_from_partitions;
+    }
     LeaderHint& guess = guesses_[group.value];
     if (contains(placed, guess.leader) || contains(catalog.holders(group), guess.leader)) continue;
     guess.leader = placed.front();
@@ -74,7 +79,7 @@ void Router::learn(GroupId group, LeaderHint hint) {
 void Router::expect_fellows(GroupId group, NodeId last_leader) {
   const NodeId home = preferred_[group.value];
   const bool has_left = last_leader == home;
-  if (!home || (!has_left && leader(group) != home)) return;
+  if (!hosts_keep_sets_ || !home || (!has_left && leader(group) != home)) return;
   const Instant now = context_.env.loop.now();
   if (now >= changing_until_) {
     if (now < changing_until_ + kBetweenWaitsForFellows) return;

@@ -31,6 +31,9 @@ class Router {
   // Whether some partitions have new leaders, and others are about to follow. That never holds for long.
   bool leaders_are_changing() const { return !changing_.empty() && context_.env.loop.now() < changing_until_; }
 
+  // Whether hosts lead so many partitions that they keep a copy of recent rows, which belongs to their exact set.
+  bool hosts_keep_sets() const { return hosts_keep_sets_; }
+
   // As Bus::ask(), to the group's leader. While that is silent the group is in doubt, and if the way then changes, the
   // request fails at once, so that it can be sent again.
   template <class Request>
@@ -93,6 +96,7 @@ class Router {
   std::vector<NodeId> preferred_;  // By GroupId, in the last catalog.
   std::set<GroupId> changing_;     // Their planned leaders have not been heard of yet.
   Instant changing_until_;
+  bool hosts_keep_sets_ = false;
 
   std::map<GroupId, Instant> doubted_until_;
   std::vector<GroupId> newly_doubted_;

@@ -49,9 +49,9 @@ TEST(Succession, AHeavyPartitionFallsToAStandbyAndItsHostInheritsNothing) {
       loads.weights[heavy] = 11;
       const auto partitions = std::span(catalog.placement).subspan(kFirstPartitionGroup);
       const std::vector<NodeId> leaders = partition_leaders(catalog, catalog.placement);
-      EXPECT_TRUE(level_leaders(partitions, leaders, loads, {}).adds_a_standby);
+      EXPECT_TRUE(level_leaders(partitions, leaders, loads).adds_a_standby);
       const Placement once = catalog.placement;
-      EXPECT_FALSE(level_leaders(partitions, leaders, loads, {}).adds_a_standby);
+      EXPECT_FALSE(level_leaders(partitions, leaders, loads).adds_a_standby);
       EXPECT_EQ(catalog.placement, once);
 
       const NodeId host = partitions[heavy].front();

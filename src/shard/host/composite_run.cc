@@ -32,8 +32,6 @@ constexpr std::uint64_t kJoinedFromOneIn = 8;
 // A scan that may be waiting for the memory of its own order's windows gives up at this pause.
 constexpr Duration kLongestPauseIfCrowded = 400ms;
 
-bool is_composite(const Job& job) { return !job.windows.empty() || !job.orderings.empty() || !job.references.empty(); }
-
 // The stretch of the order column that an order reads, and about how many rows lie in one unit of it.
 struct Extent {
   rows::Range orders;
@@ -492,7 +490,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
 };
 
 void CompositeRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {
-  if (is_composite(setup.job)) return std::make_shared<Run>(*this, std::move(setup), std::move(done))->start();
+  if (setup.job.is_composite()) return std::make_shared<Run>(*this, std::move(setup), std::move(done))->start();
   done = comparison_.watch(setup, std::move(done));
   if (setup.plain) return runner_.scan(std::move(setup), std::move(done));
   setup.may_run_on = running::RunningOrder::suits(env_.limits, setup);

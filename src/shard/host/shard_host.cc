@@ -71,7 +71,8 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
-  meter_.watch([this] { return scheduler_.busy(); });
+  meter_.watch({[this] { return scheduler_.busy(); }, [this] { return scheduler_.busy_with_calls(); },
+                [this] { return scheduler_.queueing_delay(); }});
   of_0_8::serve_peers(bus);
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
@@ -214,10 +215,8 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 
 void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outcome) {
   const bool is_steady = outcome.disclosure && !outcome.dear && outcome.worked <= env_.limits.call_wait_target;
-  for (std::size_t shard = 0; shard < std::min(outcome.details.size(), report.covered.size()); ++shard) {
-    const CoveredDetail& detail = outcome.details[shard];
-    meter_.record(report.covered[shard].partition, detail.rows, detail.run_us, is_steady);
-  }
+  for (std::size_t shard = 0; shard < std::min(outcome.details.size(), report.covered.size()); ++shard)
+    meter_.record(report.covered[shard].partition, outcome.details[shard].run_us, is_steady);
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,

@@ -7,6 +7,7 @@
 #include "base/limits.h"
 #include "base/memory_account.h"
 #include "rows/scan/row_selector.h"
+#include "sandbox/meter.h"
 #include "shard/run/stage_run.h"
 
 namespace th {
@@ -115,6 +116,7 @@ class OrderRun::Slice final : RowSource {
       if (!output) return std::unexpected(located(std::move(output).error()));
       if (!output->empty()) TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
+    if (partition_meter != nullptr) partition_meter(taken_);
     return partial;
   }
 

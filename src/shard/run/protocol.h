@@ -57,6 +57,7 @@ struct Job {
   std::optional<ColumnId> latest_by;  // The order column, if only the rows that are highest in it can matter.
   std::vector<Reference> references;
 
+  bool is_composite() const { return !windows.empty() || !orderings.empty() || !references.empty(); }
   void narrow_to(const Window& window);
   // The job that reads the labels of one of its references.
   Job reading(const Reference& reference) const;

@@ -63,6 +63,7 @@ void Scheduler::enqueue(FlowId id, Place place, Queued queued, unsigned weight) 
     auto at = first && !queued.due ? queue.tasks.begin() : queue.tasks.end();
     while (queued.due && at != queue.tasks.begin() && std::prev(at)->due > queued.due) --at;
     queued.since = now;
+    of_calls_ += queued.due ? 1 : 0;
     queue.tasks.insert(at, std::move(queued));
     ++queued_;
     if (!hire(now)) return;
@@ -137,6 +138,7 @@ void Scheduler::work() {
     lock.lock();
     now = env_.loop.now();
     count_busy(now);
+    of_calls_ -= queued.due ? 1 : 0;
     const Duration took = now - running->since;
     // A principal with three busy queues pays three times for each, and so gets what one with a single queue does.
     queue->served += took * busy_weight_of(queue->principal) / queue->weight - queued.expected;
@@ -150,14 +152,22 @@ void Scheduler::work() {
 
 void Scheduler::count_busy(Instant now) {
   if (now <= counted_at_) return;
-  const auto occupied = static_cast<std::int64_t>(std::min<std::size_t>(width_, running_.size() + queued_));
-  busy_ += occupied * (now - std::exchange(counted_at_, now));
+  const Duration passed = now - std::exchange(counted_at_, now);
+  const auto occupied = [this](std::size_t tasks) { return static_cast<int>(std::min<std::size_t>(width_, tasks)); };
+  busy_ += occupied(running_.size() + queued_) * passed;
+  busy_with_calls_ += occupied(of_calls_) * passed;
 }
 
 Duration Scheduler::busy() {
   const std::lock_guard lock(mutex_);
   count_busy(env_.loop.now());
   return busy_ + (dear_ ? dear_->busy() : 0us);
+}
+
+Duration Scheduler::busy_with_calls() {
+  const std::lock_guard lock(mutex_);
+  count_busy(env_.loop.now());
+  return busy_with_calls_;
 }
 
 bool Scheduler::has_backlog() const {

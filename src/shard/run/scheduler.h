@@ -62,6 +62,8 @@ class Scheduler {
   unsigned idle_workers() const;
   // For how long there has been work, running or waiting for a core, summed over the pool's width.
   Duration busy();
+  // The part of that in which it had tasks of calls that are not dear.
+  Duration busy_with_calls();
 
  private:
   struct Queued {
@@ -111,7 +113,9 @@ class Scheduler {
   Duration served_floor_{};  // Where a queue that was idle starts, so that it cannot save up time.
   std::size_t queued_ = 0;
   unsigned workers_ = 0;
+  std::size_t of_calls_ = 0;  // Tasks, queued or running.
   Duration busy_{};
+  Duration busy_with_calls_{};
   Instant counted_at_;
 };
 

@@ -89,6 +89,11 @@ TEST_F(SchedulerTest, CountsTheTimeOfAllItsTasks) {
     world_.run_for(1s);
   }
   EXPECT_NEAR(scheduler_.busy() / 1.0ms, 200, 5);
+  EXPECT_EQ(scheduler_.busy_with_calls(), 0us);
+  submit_call(flow_, 'a', 0ms, 10ms);
+  submit_call(flow_, 'a', 0ms, 10ms);
+  world_.run_for(1s);
+  EXPECT_NEAR(scheduler_.busy_with_calls() / 1.0ms, 20, 2);
 }
 
 TEST_F(SchedulerTest, ADearTaskDoesNotHoldUpTheCheapOnesOfItsFlow) {

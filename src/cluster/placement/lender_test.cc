@@ -1,0 +1,192 @@
+#include "cluster/testing/test_bed.h"
+
+namespace th::cluster {
+namespace {
+
+// Stands in for calls: each host has a queue, which the partitions that it leads fill and its core drains.
+class Lending : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kNodes = 12;
+  static constexpr std::uint32_t kSlow = 7;
+  static constexpr GroupId kHot = group_of(PartitionId(0));
+
+  void start(std::uint32_t partitions = 4 * kNodes) {
+    bed.zones = 3;
+    for (std::uint32_t id = 1; id <= kNodes; ++id) bed.host(id).pace.cores = 1;
+    ASSERT_TRUE(bed.start(kNodes, partitions));
+    for (std::uint32_t id = 1; id <= kNodes; ++id) {
+      Host& host = hosts[id];
+      bed.cluster(id).meter().watch(
+          {.busy_with_calls = [&host] { return host.busy; }, .queueing_delay = [&host] { return host.queue; }});
+    }
+    work();
+    bed.world.run_for(3s);
+  }
+
+  std::size_t partitions_led_by(std::uint32_t node) {
+    const auto is_led = [&](GroupId group) {
+      return kind_of(group) == GroupKind::partition && bed.replicas(node).leads(group);
+    };
+    return std::ranges::count_if(bed.replicas(node).groups(), is_led);
+  }
+
+  std::uint64_t hand_overs_in(Duration time) {
+    const auto terms = [this] {
+      std::uint64_t sum = 0;
+      for (PartitionId id; id.value < bed.catalog().partitions; id = id.next()) {
+        Term latest;
+        for (const std::uint32_t node : bed.running())
+          latest = std::max(latest, bed.replicas(node).hint(group_of(id)).term);
+        sum += latest.value;
+      }
+      return sum;
+    };
+    const std::uint64_t before = terms();
+    bed.world.run_for(time);
+    return terms() - before;
+  }
+
+  Duration longest_queue() {
+    Duration longest{};
+    for (const std::uint32_t id : bed.running()) longest = std::max(longest, hosts[id].queue);
+    return longest;
+  }
+
+  void stop_slow_host(Duration time) {
+    bed.host(kSlow).pause();
+    bed.world.run_for(time);
+    bed.host(kSlow).resume();
+  }
+
+  struct Host {
+    double slowness = 1;
+    Duration queue{};
+    Duration busy{};
+  };
+  std::map<std::uint32_t, Host> hosts;
+  double usual_busy = 0.5;
+  double hotness = 1;
+  TestBed bed;
+
+ private:
+  static constexpr Duration kStep = 10ms;
+  static constexpr Duration kLongestQueue = 250ms;  // Admission sees to that.
+
+  void work() {
+    const double each = usual_busy * kNodes / bed.catalog().partitions;
+    for (const std::uint32_t id : bed.running()) {
+      Host& host = hosts[id];
+      for (const GroupId group : bed.replicas(id).groups()) {
+        if (kind_of(group) != GroupKind::partition || !bed.replicas(id).leads(group)) continue;
+        const auto took =
+            std::chrono::duration_cast<Duration>(kStep * each * host.slowness * (group == kHot ? hotness : 1));
+        bed.cluster(id).meter().record(partition_of(group), took.count(), /*is_steady=*/true);
+        host.queue += took;
+      }
+      const Duration done = std::min(host.queue, kStep);
+      host.busy += done;
+      host.queue = std::min(host.queue - done, kLongestQueue);
+    }
+    bed.world.after(kStep, [this] { work(); });
+  }
+};
+
+TEST_F(Lending, ASlowHostKeepsWhatItCanBearAndGetsTheRestBackOnceItIsWell) {
+  start();
+  const Placement homes = bed.catalog().placement;
+  hosts[kSlow].slowness = 3;
+  bed.world.run_for(1200ms);
+  EXPECT_LE(partitions_led_by(kSlow), 2);
+  bed.world.run_for(15s);
+  EXPECT_EQ(hand_overs_in(1min), 0);
+  EXPECT_GE(partitions_led_by(kSlow), 1);
+  EXPECT_EQ(longest_queue(), 0us);
+
+  hosts[kSlow].slowness = 1;
+  bed.world.run_for(10s);
+  EXPECT_EQ(partitions_led_by(kSlow), 4);
+  EXPECT_EQ(bed.catalog().placement, homes);
+}
+
+TEST_F(Lending, AHostWithManyPartitionsLendsThemInAFewSteps) {
+  start(20 * kNodes);
+  hosts[kSlow].slowness = 3;
+  bed.world.run_for(5s);
+  EXPECT_EQ(longest_queue(), 0us);
+  bed.world.run_for(15s);
+  EXPECT_EQ(hand_overs_in(20s), 0);
+  EXPECT_GE(partitions_led_by(kSlow), 8);
+}
+
+TEST_F(Lending, AHostThatKeepsBeingStoppedLendsAllButOneStopIsNotEnough) {
+  start();
+  stop_slow_host(200ms);
+  EXPECT_EQ(hand_overs_in(3s), 0);
+  for (int stop = 0; stop < 100; ++stop) {
+    stop_slow_host(70ms);
+    bed.world.run_for(70ms);
+    EXPECT_TRUE(stop < 20 || partitions_led_by(kSlow) == 0) << stop;
+  }
+  EXPECT_TRUE(bed.settle());
+}
+
+TEST_F(Lending, TheHostOfAHotPartitionLendsTheOthers) {
+  start();
+  const std::uint32_t home = bed.leader_of(kHot);
+  hotness = 7;
+  bed.world.run_for(20s);
+  EXPECT_EQ(partitions_led_by(bed.leader_of(kHot)), 1);
+  EXPECT_EQ(bed.leader_of(kHot), home);
+  EXPECT_EQ(hand_overs_in(1min), 0);
+  EXPECT_EQ(longest_queue(), 0us);
+}
+
+TEST_F(Lending, APartitionThatIsTooMuchForAnyHostIsNotPassedAround) {
+  start();
+  hotness = 12;
+  bed.world.run_for(20s);
+  EXPECT_EQ(hand_overs_in(2min), 0);
+}
+
+TEST_F(Lending, NothingMovesWhileAllHostsAreFull) {
+  start();
+  for (auto& [id, host] : hosts) host.slowness = id == kSlow ? 1.2 : 1;
+  for (const double busy : {0.85, 1.0, 3.0, 0.5}) {
+    usual_busy = busy;
+    EXPECT_EQ(hand_overs_in(10s), 0) << busy;
+  }
+}
+
+TEST_F(Lending, ColdFollowersGetNothing) {
+  start();
+  bool is_warm = false;
+  for (std::uint32_t id = 1; id <= kNodes; ++id) bed.cluster(id).on_warmth([&](PartitionId) { return is_warm; });
+  hosts[kSlow].slowness = 3;
+  EXPECT_EQ(hand_overs_in(10s), 0);
+  is_warm = true;
+  EXPECT_GT(hand_overs_in(1s), 0);
+}
+
+TEST_F(Lending, ALimitTurnsItOff) {
+  bed.world.limits().balance_above_percent = 1000;
+  start();
+  hosts[kSlow].slowness = 3;
+  EXPECT_EQ(hand_overs_in(10s), 0);
+}
+
+TEST_F(Lending, WhatWasLentComesBackWhenCallsEndOrTheBorrowerFails) {
+  start();
+  hosts[kSlow].slowness = 6;
+  bed.world.run_for(3s);
+  ASSERT_LE(partitions_led_by(kSlow), 1);
+  std::uint32_t borrower = 1;
+  while (partitions_led_by(borrower) <= 4) ++borrower;
+  bed.host(borrower).crash();
+  bed.world.run_for(10s);
+  usual_busy = 0;
+  bed.boot(borrower);
+  EXPECT_TRUE(bed.settle());
+}
+
+}  // namespace
+}  // namespace th::cluster

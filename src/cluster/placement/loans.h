@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/routing/protocol.h"
+
+namespace th::cluster {
+
+// A partition that a strained host leads.
+struct Led {
+  GroupId group;
+  double weight = 1;  // In ordinary partitions.
+  std::vector<NodeId> followers;
+  NodeId home;  // Its preferred leader.
+};
+
+// See Strain.
+struct Need {
+  Duration wait;
+  double excess = 0;
+};
+
+// Which leaders a host hands over now, and to whom: its excess and a little more, to the followers that are then least
+// busy. It is nothing unless those wait far less and keep some room. So a cluster that is full everywhere stays as it
+// is, and no taker has cause to hand the partition back.
+std::map<GroupId, NodeId> choose_loans(Need need, const std::vector<Led>& led, std::map<NodeId, Room> rooms);
+
+}  // namespace th::cluster

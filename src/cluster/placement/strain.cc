@@ -1,0 +1,69 @@
+#include "cluster/placement/strain.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+namespace th::cluster {
+namespace {
+
+constexpr Duration kUsualLateness = 2ms;
+// Times the wait that counts. A queue that is longer, and still growing, will be at a call's deadline in a second.
+constexpr int kLongQueue = 4;
+// So a partition that is too much for any host is passed on seldom.
+constexpr Duration kPaceIsRemembered = 30s;
+
+}  // namespace
+
+bool Strain::add(const Look& look) {
+  open_.span += look.span;
+  open_.waited += std::max(look.late, look.queued);
+  ++open_.looks;
+  open_.stopped += std::max(look.late - kUsualLateness, 0us);
+  open_.calls += look.calls;
+  open_.loop += look.loop;
+  open_.weight_us += look.weight * static_cast<double>(look.span.count());
+  leading_nothing_ = look.weight > 0 ? 0us : leading_nothing_ + look.span;
+  if (open_.span < kWindow) return false;
+
+  windows_.push_front(std::exchange(open_, {}));
+  if (windows_.size() > kKeptWindows) windows_.pop_back();
+  if (leading_nothing_ == 0us) {
+    pace_ = std::max(last(1).pace(), last(kRecentWindows).pace());
+  } else if (leading_nothing_ > kPaceIsRemembered) {
+    pace_ = 0;
+  }
+  return true;
+}
+
+Strain::Window Strain::last(std::size_t count) const {
+  Window sum;
+  for (const Window& one : windows_ | std::views::take(count)) {
+    sum = {sum.span + one.span,   sum.waited + one.waited, sum.looks + one.looks,        sum.stopped + one.stopped,
+           sum.calls + one.calls, sum.loop + one.loop,     sum.weight_us + one.weight_us};
+  }
+  return sum;
+}
+
+bool Strain::exceeds(Duration wait) const {
+  if (windows_.size() < kRecentWindows || windows_[0].wait() <= wait || windows_[1].wait() <= wait) return false;
+  const bool grows = windows_[0].wait() > std::max(kLongQueue * wait, windows_[1].wait());
+  return grows || windows_[2].wait() > wait;
+}
+
+double Strain::excess() const {
+  const double growth = windows_.size() > 1 ? (windows_[0].wait() - windows_[1].wait()) * 1.0 / windows_[0].span : 0;
+  return std::clamp(std::max(growth, 2 * stopped()), 0.0, 1.0);
+}
+
+double Strain::calls() const {
+  const Window recent = last(kRecentWindows);
+  return recent.calls * 1.0 / std::max(recent.span, 1us);
+}
+
+double Strain::stopped() const {
+  const Window recent = last(kRecentWindows);
+  return recent.stopped * 1.0 / std::max(recent.span, 1us);
+}
+
+}  // namespace th::cluster

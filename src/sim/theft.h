@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+
+#include "sim/testbed.h"
+
+namespace th::sim {
+
+// Takes the hosts' time as other tenants did on a fleet of 300 virtual machines: a little of each, and half or more of
+// one in twenty, in spells that move on. In one spell the host is stopped again and again, and in the next it only runs
+// more slowly. The hosts must have cores.
+class Theft {
+ public:
+  // It ends at that time of the world, and must live until then.
+  Theft(Testbed& bed, std::vector<NodeId> hosts, Duration until);
+
+ private:
+  struct Stops {
+    double share = 0;  // Of the time.
+    Duration longest;
+  };
+  static constexpr Stops kUsual{0.07, 20ms};
+
+  void begin_spell();
+  void stop_soon(NodeId host);
+  bool has_ended() const { return bed_.world().elapsed() >= until_; }
+
+  Testbed& bed_;
+  const std::vector<NodeId> hosts_;
+  const Duration until_;
+  std::map<NodeId, Stops> spells_;
+  unsigned begun_ = 0;
+};
+
+}  // namespace th::sim
