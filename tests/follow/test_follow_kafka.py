@@ -187,6 +187,17 @@ def test_a_tombstone_with_half_a_key_is_bad_unless_it_follows_its_delete(
     assert "column account" in reject["cause"]
 
 
+def test_a_topic_may_begin_with_the_tombstone_of_an_expired_delete(cluster: Cluster, server: Kafka) -> None:
+    table = create(cluster, MOVING)
+    url = server.create(table, 1)
+    server.send(table, 0, None, key={"id": 8})
+    server.send(table, 0, {"op": "c", "after": as_object((1, 7, 1))}, key={"id": 1})
+    with following(cluster, table, url, FULL) as follower:
+        follower.until(lambda: stored(cluster, table) == [(1, 7, 1)])
+        server.send(table, 0, None, key={"id": 1})
+        assert "column account" in follower.failure()
+
+
 @pytest.mark.parametrize("lanes", [1, 2])
 def test_a_crash_within_a_batch_leaves_no_moved_row_twice(
     start_cluster: StartCluster, server: Kafka, lanes: int

@@ -91,6 +91,7 @@ Result<> TopicSession::pass(const Message& message) {
   if (message.is_end) return {};
   history_.note(message);
   if (!sink_.has_passed(lane, {message.offset, 1})) TH_TRY(take(message));
+  unopened_.at(lane) = false;
   if (!is_truncated_) sink_.reach(lane, {message.offset + 1, 0});
   return {};
 }
@@ -105,7 +106,8 @@ Result<> TopicSession::take(const Message& message) {
       .lanes = sink_.state().positions.size(),
       .is_compacted = topic_.compaction.known().has_value(),
       .has_only_this_topic = *note_.has_only_this_topic,
-      .follows_its_delete = deleted != note_.deleted.end() && deleted->second == mark_of(message.key)};
+      .follows_its_delete = deleted != note_.deleted.end() && deleted->second == mark_of(message.key),
+      .opens_its_partition = unopened_.at(lane)};
   const Result<Meaning> meaning = meaning_of(events_, sink_.schema(), given, message.key, message.value);
   if (!meaning) return at(spell_offset(lane, position), meaning.error());
   auto [step, changes, fault] = *meaning;

@@ -107,6 +107,8 @@ class TopicSession {
   History history_;
   JsonEvents events_;
   absl::flat_hash_map<std::size_t, bool> touched_;  // See touch().
+  // Of a feed that had stored nothing when the session began, the lanes that have yet to give a message.
+  std::vector<bool> unopened_ = std::vector<bool>(sink_.state().positions.size(), sink_.state().changes == 0);
   bool is_truncated_ = false;
   Clock::time_point next_whole_proof_;
   Clock::time_point next_look_;

@@ -54,6 +54,8 @@ Result<Meaning> meaning_of(JsonEvents& events, const Schema& schema, const Circu
   Meaning meaning;
   if (!shape) {
     const bool is_bad = shape.error().code != Code::conflict;
+    // Retention has taken the delete before this tombstone, and so the table never had its row.
+    if (is_bad && !value && given.opens_its_partition && given.has_only_this_topic) return Meaning();
     if (!is_bad && shape.error().reason != kChangesLost) return std::unexpected(shape.error());
     meaning = {is_bad ? reject_and_store : stop, {}, without_line(shape.error())};
     events.salvage(/*removes_row=*/given.order == Order::offsets);

@@ -12,6 +12,7 @@ struct Circumstances {
   bool is_compacted = false;
   bool has_only_this_topic = false;  // No row of the table has come from elsewhere.
   bool follows_its_delete = false;   // The last message of its partition was a delete under the same key.
+  bool opens_its_partition = false;  // The table has had no message of its partition.
 };
 
 struct Meaning {

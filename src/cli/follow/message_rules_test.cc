@@ -42,7 +42,8 @@ void check(const Case& one) {
                             .lanes = one.traits.contains("lanes") ? 2U : 1U,
                             .is_compacted = one.traits.contains("compacted"),
                             .has_only_this_topic = !one.traits.contains("kept-rows"),
-                            .follows_its_delete = one.traits.contains("after-delete")};
+                            .follows_its_delete = one.traits.contains("after-delete"),
+                            .opens_its_partition = one.traits.contains("first")};
   const auto spelled = [](const char* text) {
     return absl::StrReplaceAll(text, {{"'", "\""}, {"?", "__debezium_unavailable_value"}});
   };
@@ -84,6 +85,9 @@ TEST(MessageRules, OffsetsDecideInAMirror) {
           {"", kKey, nullptr, "store -1,2,"},
           {"", kHalfKey, nullptr, "reject", "column a"},
           {"after-delete", kHalfKey, nullptr, "store"},
+          {"first", kHalfKey, nullptr, "store"},
+          {"first", kKey, nullptr, "store -1,2,"},
+          {"first kept-rows", kHalfKey, nullptr, "reject"},
           {"", "", "{'op':'m','source':{}}", "store"},
           {"", "", kTruncation, "empty"},
           {"lanes", "", kTruncation, "stop", "other partitions"},
