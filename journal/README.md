@@ -47,6 +47,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [variants-on-sums.md](variants-on-sums.md) | every variant on stored sums: the busiest partition, strings, 500 filters and edits | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
+| [waiting-for-memory.md](waiting-for-memory.md) | fewer rows and bytes for each subrequest, overlapped cache misses, and cheaper parking | Current |
 | [cost-of-an-order.md](cost-of-an-order.md) | what stored sums keep in memory, finer steps, and one run of a function for all filters | Current |
 | [edges-and-dead-rows.md](edges-and-dead-rows.md) | from the sums of blocks to the fenced version | Current |
 | [hot-partition.md](hot-partition.md) | why the busiest partition never became warm, and one rule for sorting blocks apart | Current, but for making slices: see [stored-sums.md](stored-sums.md) |

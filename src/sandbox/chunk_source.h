@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <memory>
-#include <vector>
 
 #include "base/memory_account.h"
 #include "sandbox/program.h"
@@ -14,6 +15,8 @@ namespace th {
 class ChunkSource : public ColumnSource {
  public:
   explicit ChunkSource(RowSource& rows) : rows_(rows) {}
+  ChunkSource(const ChunkSource&) = delete;
+  ~ChunkSource() override;
 
   Result<bool> next_partition() override { return rows_.next_partition(); }
   Result<std::uint32_t> next_columns(std::uint32_t input, std::span<CellColumn> columns) override;
@@ -23,10 +26,18 @@ class ChunkSource : public ColumnSource {
     std::array<std::byte, abi::kChunkAlignment> bytes;
   };
 
+  struct Buffer {
+    std::unique_ptr<Line[]> lines;
+    std::size_t size_bytes = 0;
+  };
+
+  // As with EmitColumns, each thread keeps one from its last run.
+  static Buffer& kept_buffer();
+
   RowSource& rows_;
   MemoryAccount::Lease lease_;
   std::size_t leased_bytes_ = 0;
-  std::vector<std::unique_ptr<Line[]>> buffers_;
+  absl::InlinedVector<Buffer, 1> buffers_;
 };
 
 }  // namespace th

@@ -126,24 +126,23 @@ std::shared_ptr<const void> Block::find_part(PartId id, Use use) const {
 }
 
 bool Block::find_all(std::span<const PartId> ids, std::span<std::shared_ptr<const void>> parts) const {
-  absl::InlinedVector<Slot*, 16> slots;
+  const std::lock_guard lock(mutex_);
+  for (std::size_t at = 0; at < ids.size(); ++at) {
+    const auto slot = parts_.find(ids[at]);
+    if (slot == parts_.end()) continue;
+    slot->second.used = true;
+    parts[at] = slot->second.part;
+  }
+  return !contains(parts, nullptr);
+}
+
+void Block::prefetch_slots(std::span<const PartId> ids) const {
   const std::lock_guard lock(mutex_);
   for (const PartId id : ids) parts_.prefetch(id);
-  for (const PartId id : ids) {
-    const auto slot = parts_.find(id);
-    if (slots.emplace_back(slot != parts_.end() ? &slot->second : nullptr)) prefetch_head(slot->second.part.get());
-  }
-  for (std::size_t at = 0; at < slots.size(); ++at) {
-    if (slots[at] == nullptr) continue;
-    slots[at]->used = true;
-    parts[at] = slots[at]->part;
-  }
-  return !contains(slots, nullptr);
 }
 
 void Block::prefetch_parts(std::span<const PartId> ids) const {
   const std::lock_guard lock(mutex_);
-  for (const PartId id : ids) parts_.prefetch(id);
   for (const PartId id : ids) {
     if (const auto slot = parts_.find(id); slot != parts_.end()) prefetch_head(slot->second.part.get());
   }

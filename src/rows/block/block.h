@@ -63,9 +63,10 @@ class Block : public std::enable_shared_from_this<Block> {
   std::shared_ptr<const T> find(PartId id, Use use = Use::marking) const {
     return std::static_pointer_cast<const T>(find_part(id, use));
   }
-  // The same for several at once, whose waits for memory then overlap. Returns whether it has found all.
+  // The same for several at once. Returns whether it has found all.
   bool find_all(std::span<const PartId> ids, std::span<std::shared_ptr<const void>> parts) const;
-  // A hint to the CPU. Each find() would otherwise wait for memory three times in a row.
+  // Hints to the CPU; see PartHints. The second reads what the first fetches.
+  void prefetch_slots(std::span<const PartId> ids) const;
   void prefetch_parts(std::span<const PartId> ids) const;
   // Puts a part into the cache, which counts its memory for as long as anyone holds it.
   template <class T>

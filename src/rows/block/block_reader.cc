@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "rows/block/block_cache.h"
 #include "rows/block/key_filter.h"
+#include "rows/block/part_hints.h"
 #include "rows/block/strip_map.h"
 #include "rows/column/search.h"
 
@@ -17,6 +18,7 @@ constexpr std::uint32_t kUsualPages = 16;
 // Only cuts read the order column, and they would wait for the disk a hundred times before the operating system had all
 // of it. To read it at once takes about as long as this many.
 constexpr std::uint32_t kCutsToReadAllOrders = 16;
+constexpr std::size_t kMostHintedStrips = 16;
 
 // From this row on, which starts a frame, among the `bytes` of the strips from the row `first`. They were checked, so
 // their frames are sound.
@@ -33,6 +35,23 @@ Frames frames_from(std::span<const Extent> strips, std::string_view bytes, std::
 
 std::uint32_t page_rows_of(std::uint32_t block_rows) {
   return std::clamp(block_rows / kUsualPages / kFrameRows, 1U, kMostPageFrames) * kFrameRows;
+}
+
+void prefetch_maps(std::span<const ComingRead> reads) {
+  PartHints hints;
+  for (const auto& [block, position, rows] : reads)
+    hints.add(*block, std::array{PartId{PartKind::map, position}, PartId{PartKind::dictionary, position}});
+  hints.prefetch();
+  for (const auto& [block, position, rows] : reads) {
+    const auto map = block->find<StripMap>({PartKind::map, position});
+    const auto prefetch_strips = [first = rows.begin / kStripRows,
+                                  count = rows.size() / kStripRows + 3](const auto& all) {
+      if (first < all.size()) prefetch(&all[first], std::min<std::size_t>(count, kMostHintedStrips) * sizeof all[0]);
+    };
+    if (!map) continue;
+    prefetch_strips(map->values);
+    prefetch_strips(map->firsts);
+  }
 }
 
 template <class T>
@@ -71,49 +90,10 @@ Result<Run> BlockReader::rows_within(Range window) {
   return run;
 }
 
-Result<Run> BlockReader::will_cut(Range window) {
-  const BlockSummary& summary = block_.summary();
-  const auto position = block_.shape().order;
-  Run run{0, summary.rows};
-  if (!position || !window.overlaps(summary.order)) return run;
-  const auto near = [this, position = *position](std::int64_t order) -> Result<std::uint32_t> {
-    if (const auto row = block_.recall_cut(order)) return *row;
-    const std::uint32_t after = std::max(strips_before(*TH_TRY(open_column(position))->map, order), 1U);
-    const Run strip = rows_of({after - 1, after});
-    TH_TRY(will_read(position, strip));
-    return strip.begin;
-  };
-  if (window.min > summary.order.min) run.begin = TH_TRY(near(window.min));
-  if (window.max < summary.order.max) run.end = TH_TRY(near(window.max + 1));
-  return run;
-}
-
-Result<> BlockReader::will_read(std::uint32_t position, Run rows) {
-  TH_TRY(open());
-  if (!source_.file) return {};
-  const StripMap& map = *TH_TRY(open_column(position))->map;
-  const std::uint32_t begin = map.values[rows.begin / kStripRows].offset;
-  const std::uint32_t end = map.values[(rows.end + kStripRows - 1) / kStripRows].offset;
-  if (begin < end) source_.file->will_read(map.offset + begin, end - begin);
-  return {};
-}
-
-void BlockReader::prefetch_maps(std::span<const std::uint32_t> positions) const {
-  absl::InlinedVector<PartId, 16> ids{{PartKind::map, block_.shape().order.value_or(0)}};
-  for (const std::uint32_t position : positions)
-    ids.insert(ids.end(), {{PartKind::map, position}, {PartKind::dictionary, position}});
-  block_.prefetch_parts(ids);
-}
-
 Result<> BlockReader::ask_for_maps(std::span<const std::uint32_t> positions) {
   for (const std::uint32_t position : positions) {
     if (position < block_.summary().columns) TH_TRY(unless_missed(map_of(position)));
   }
-  return {};
-}
-
-Result<> BlockReader::prefetch_place(std::uint32_t position, std::uint32_t row) {
-  prefetch(&TH_TRY(open_column(position))->map->values[row / kStripRows], 3 * sizeof(Extent));
   return {};
 }
 
@@ -137,7 +117,8 @@ Result<std::uint32_t> BlockReader::first_from(std::uint32_t position, std::int64
   if (!strip) {
     OwnedColumn read = TH_TRY(read_strip(position, after - 1));
     // To make room for it takes a third as long as to read it.
-    strip = misses_ == nullptr || block_.cache().is_wanted_again(mix_key(~block_.summary().sum, after))
+    strip = misses_ == nullptr ||
+                    (!misses_->is_retry() && block_.cache().is_wanted_again(mix_key(~block_.summary().sum, after)))
                 ? keep(id, std::move(read))
                 : std::make_shared<const OwnedColumn>(std::move(read));
   }

@@ -45,6 +45,15 @@ enum class Caching : std::uint8_t { on, off };
 // Scans decode and cache *pages*. This is the rows of each page of a block but the last.
 std::uint32_t page_rows_of(std::uint32_t block_rows);
 
+// Rows of one column that are about to be read from a block's file.
+struct ComingRead {
+  const Block* block;
+  std::uint32_t position;
+  Run rows;
+};
+// A hint to the CPU, for all that those reads look up in the cache.
+void prefetch_maps(std::span<const ComingRead> reads);
+
 // Reads one block, and checks all that it reads. Positions are those of columns that the block has. The block
 // outlives it. One thread.
 class BlockReader {
@@ -57,16 +66,9 @@ class BlockReader {
   Result<Located> locate(Range window);
   // The rows whose order is in the window. It looks into one strip for each end that lies inside the block.
   Result<Run> rows_within(Range window);
-  // These two have the disk begin on what rows_within() and read_stored() would wait for. The first returns the rows to
-  // within a strip.
-  Result<Run> will_cut(Range window);
-  Result<> will_read(std::uint32_t position, Run rows);
 
   // After locate() has missed, so that these come in the same round.
   Result<> ask_for_maps(std::span<const std::uint32_t> positions);
-  // Hints to the CPU: for the maps of these columns and of the order column, and then for the place of a row in one.
-  void prefetch_maps(std::span<const std::uint32_t> positions) const;
-  Result<> prefetch_place(std::uint32_t position, std::uint32_t row);
 
   // It belongs to a long scan, and from now on marks nothing in the cache as used.
   void pass_by() { use_ = Use::in_passing; }

@@ -7,7 +7,7 @@ namespace {
 constexpr std::uint32_t kMostRowsAhead = 60'000;
 // A few columns of this many stay in the CPU's first cache.
 constexpr std::uint32_t kCutPageRows = 4096;
-// An edge of a window has about a thousand rows, which may lie in two pages. The smallest leaf of slices has more.
+// An edge of a window has about a thousand rows, which may lie in two pages.
 constexpr std::uint32_t kMostPagesOfAnEdge = 2;
 
 }  // namespace
@@ -28,13 +28,9 @@ Result<> PageWalk::fetch(const Block& block, Run rows, Range window, std::span<c
   summary_ = &block.summary();
   reader_ = std::make_unique<BlockReader>(block, Caching::off, &misses);
   is_cut_ = true;
-  reader_->prefetch_maps(positions);
   const auto [inner, outer] = TH_TRY(reader_->locate(window));
   rows = rows & outer;
   if (rows.size() == 0) return {};
-  for (const std::uint32_t position : positions) {
-    if (position < summary_->columns) TH_TRY(unless_missed(reader_->prefetch_place(position, rows.begin)));
-  }
   // An end of the window that lies beyond the rows needs no search.
   if (inner.size() > 0 && inner.begin <= rows.begin) window.min = Range::all().min;
   if (inner.size() > 0 && inner.end >= rows.end) window.max = Range::all().max;

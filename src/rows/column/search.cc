@@ -1,5 +1,7 @@
 #include "rows/column/search.h"
 
+#include <utility>
+
 namespace th::rows {
 
 std::uint32_t Search::finish(const Packed& sorted) const {
@@ -12,6 +14,17 @@ std::uint32_t Search::finish(const Packed& sorted) const {
     if (rest.split_at(sorted, ahead ? rest.run.begin + step : rest.run.end - step) != ahead) break;
   }
   return first_reaching(sorted, rest.run, target);
+}
+
+void bisect_together(std::span<Bisection> searches) {
+  for (std::uint32_t left = 1; std::exchange(left, 0) != 0;) {
+    for (auto& [sorted, first, size, target] : searches) {
+      if (size == 0) continue;
+      first += (size - size / 2) * static_cast<std::uint32_t>(sorted[first + size / 2] < target);
+      left |= size /= 2;
+      __builtin_prefetch(sorted.data + std::size_t{first + size / 2} * sorted.width);
+    }
+  }
 }
 
 Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted) {

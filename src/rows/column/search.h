@@ -49,6 +49,16 @@ struct Search {
   static double distance(std::int64_t low, std::int64_t high) { return static_cast<double>(Range{low, high}.spread()); }
 };
 
+// A search for the first of `size` ascending values from `first` on that is at least `target`.
+struct Bisection {
+  Packed sorted;
+  std::uint32_t first;  // Ends as the answer.
+  std::uint32_t size;
+  std::int64_t target;
+};
+// Takes a step of each in turn, so that their cache misses overlap.
+void bisect_together(std::span<Bisection> searches);
+
 // The part of an ascending run whose values are in `wanted`. All of the run's values are in `bounds`.
 Run narrow(const Packed& sorted, Run run, Range bounds, Range wanted);
 

@@ -18,11 +18,11 @@ using rows::Segment;
 // All in proportion to Limits::block_rows. The figures are for its default.
 struct Sizes {
   explicit Sizes(std::uint32_t block_rows)
-      : scanned_rows(block_rows / 32),
+      : scanned_rows(block_rows / 256),
         recent_rows(std::max(block_rows / 512, 2U)),
         expired_rows(std::max(block_rows / 512, 2U)) {}
 
-  std::uint32_t scanned_rows;  // 4,096. A block of no more is merged within seconds, and is quick to scan.
+  std::uint32_t scanned_rows;  // 512. A block of no more has no sums, so it is scanned anyway.
   std::uint32_t recent_rows;   // 256. So many are copied again for a correction, and a call reads about as many.
   std::uint32_t expired_rows;  // 256. Fewer at the start of a block are copied like any others.
 };

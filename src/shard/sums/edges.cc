@@ -14,6 +14,15 @@ constexpr std::uint64_t kMostFetchedRows = 1 << 20;
 constexpr std::uint64_t kWideOneIn = 4;
 // Those of one partition: two edges in each of a few blocks, and the memory table.
 constexpr std::size_t kUsualPortions = 8;
+// Orders are spread about evenly, so a cut is seldom farther than this from its guess.
+constexpr std::uint32_t kRowsBesideAGuess = 4 * rows::kStripRows;
+
+template <class Reads>
+void add_read_of_cut(const rows::Block& block, std::uint32_t position, std::int64_t order, Reads& reads) {
+  if (block.recall_cut(order)) return;
+  const std::uint32_t guess = rows::Search{{0, block.summary().rows}, block.summary().order, order}.guess();
+  reads.push_back({&block, position, {guess - std::min(guess, kRowsBesideAGuess), guess + kRowsBesideAGuess}});
+}
 
 }  // namespace
 
@@ -48,10 +57,46 @@ std::shared_ptr<rows::CachedBlock> Edges::pin_if_busy(const rows::Block& block) 
   return whole;
 }
 
+void Edges::foresee(std::span<const rows::Block* const> blocks, rows::Range window) {
+  cuts_.clear();
+  const auto order = scan_->shape().order;
+  if (!order) return;
+  for (const rows::Block* block : blocks) block->prefetch_cached();
+  absl::InlinedVector<std::pair<const rows::Block*, std::shared_ptr<rows::CachedBlock>>, 32> busy;
+  absl::InlinedVector<rows::ComingRead, 16> reads;
+  for (const rows::Block* block : blocks) {
+    if (auto whole = pin_if_busy(*block)) {
+      busy.emplace_back(block, std::move(whole)).second->prefetch_column(*order, rows::RowOrder::stored);
+      continue;
+    }
+    const rows::Range orders = block->summary().order;
+    if (window.min > orders.min) add_read_of_cut(*block, *order, window.min, reads);
+    if (window.max < orders.max) add_read_of_cut(*block, *order, window.max + 1, reads);
+  }
+  rows::prefetch_maps(reads);
+  absl::InlinedVector<rows::Bisection, 64> searches;
+  for (const auto& [block, whole] : busy) {
+    const rows::ColumnView* const column = whole->loaded_column(*order, rows::RowOrder::stored);
+    if (column == nullptr) continue;
+    const rows::BlockSummary& summary = block->summary();
+    const bool cuts_end = window.max < summary.order.max;
+    cuts_.push_back({block, window});
+    searches.push_back({column->values, 0, window.min > summary.order.min ? summary.rows : 0, window.min});
+    searches.push_back(
+        {column->values, cuts_end ? 0 : summary.rows, cuts_end ? summary.rows : 0, cuts_end ? window.max + 1 : 0});
+  }
+  rows::bisect_together(searches);
+  for (std::size_t at = 0; at < cuts_.size(); ++at)
+    cuts_[at].rows = {searches[2 * at].first, searches[2 * at + 1].first};
+}
+
 Result<rows::Run> Edges::cut(const rows::Block& block, rows::Range window) {
   const rows::BlockSummary& summary = block.summary();
   const auto order = scan_->shape().order;
   if (!order || window.contains(summary.order)) return rows::Run{0, summary.rows};
+  if (const auto* const known = std::ranges::find(cuts_, &block, &KnownCut::block);
+      known != cuts_.end() && known->window.min == window.min && known->window.max == window.max)
+    return known->rows;
   if (const auto whole = pin_if_busy(block))
     return narrow(TH_TRY(whole->column(*order, misses_))->values, {0, summary.rows}, summary.order, window);
   return rows::BlockReader(block, rows::Caching::on, &misses_).rows_within(window);
@@ -72,7 +117,9 @@ Result<rows::Located> Edges::locate(const rows::Block& block, rows::Range window
 void Edges::add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead) {
   TH_CHECK(rows.begin <= rows.end && rows.end <= block.summary().rows);
   if (rows.size() == 0 || !window.overlaps(block.summary().order)) return;
-  add(tag, {.block = &block, .rows = rows, .window = window, .dead = dead, .whole = pin_if_busy(block)});
+  rows::Portion portion{.block = &block, .rows = rows, .window = window, .dead = dead};
+  if (!portion.suits_groups()) portion.whole = pin_if_busy(block);
+  add(tag, std::move(portion));
 }
 
 void Edges::add_memory(Tag tag, const rows::TableVersion& version, rows::Range window) {
@@ -93,14 +140,19 @@ void Edges::add(Tag tag, rows::Portion portion) {
 }
 
 Result<> Edges::fetch() {
+  absl::InlinedVector<rows::Portion*, 32> portions;
   std::uint64_t fetched_rows = 0;
   for (Group& group : groups_) {
     for (rows::Portion& portion : group) {
       if (fetched_rows + portion.rows.size() > kMostFetchedRows) continue;
       fetched_rows += portion.rows.size();
-      TH_TRY(portion.fetch(scan_->positions(), misses_));
-      if (const auto name = portion.uncached_name()) uncached_.push_back(*name);
+      portions.push_back(&portion);
     }
+  }
+  if (portions.empty()) return {};
+  TH_TRY(rows::fetch_all(portions, scan_->positions(), misses_));
+  for (const rows::Portion* portion : portions) {
+    if (const auto name = portion->uncached_name()) uncached_.push_back(*name);
   }
   return {};
 }

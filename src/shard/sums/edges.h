@@ -25,6 +25,8 @@ class Edges final : public RowSource {
 
   // Comes before the rows of each version, which outlives this. Fails if the table lacks a column.
   Result<> enter(const rows::TableVersion& version);
+  // Prepares for locate() in blocks that the window cuts, all at once so that their waits for memory overlap.
+  void foresee(std::span<const rows::Block* const> blocks, rows::Range window);
   // It is exact unless a read misses. It then tells what it can, so that the rows are asked for in the same round.
   Result<rows::Located> locate(const rows::Block& block, rows::Range window);
   // Those of the rows whose order is in the window, but for `dead`, which may be null. The arguments outlive this.
@@ -49,6 +51,11 @@ class Edges final : public RowSource {
 
  private:
   using Group = std::vector<rows::Portion>;
+  struct KnownCut {
+    const rows::Block* block;
+    rows::Range window;
+    rows::Run rows = {};
+  };
 
   std::shared_ptr<rows::CachedBlock> pin_if_busy(const rows::Block& block) const;
   Result<rows::Run> cut(const rows::Block& block, rows::Range window);
@@ -60,6 +67,7 @@ class Edges final : public RowSource {
   rows::BlockCache* cache_ = nullptr;  // These two are set once a version has had a block.
   std::uint32_t block_rows_ = 0;
   absl::InlinedVector<std::uint64_t, 16> uncached_;  // See Portion::uncached_name().
+  absl::InlinedVector<KnownCut, 32> cuts_;           // From the last foresee().
   std::vector<Group> groups_;                        // By tag.
   std::uint64_t wide_spread_ = 0;                    // In the version that was entered last.
   std::uint64_t listed_rows_ = 0;

@@ -11,16 +11,25 @@ namespace th::sums {
 struct Node {
   // Null unless a making has been tried.
   const Series* find(std::uint64_t family) const {
-    // Nearly all nodes have the same families, and a search would miss the CPU's cache five times.
-    thread_local std::size_t place = 0;
+    std::size_t& place = last_place();
     if (place >= series.size() || series[place].family != family)
       place = std::ranges::lower_bound(series, family, {}, &Series::family) - series.begin();
     return place < series.size() && series[place].family == family ? &series[place] : nullptr;
+  }
+  // A hint to the CPU, for the family that this thread has last found.
+  void prefetch_series() const {
+    if (last_place() < series.size()) rows::prefetch(&series[last_place()], sizeof(Series));
   }
   // Null unless it can be read.
   const Series* usable(std::uint64_t family) const {
     const Series* const found = find(family);
     return found != nullptr && found->is_usable() ? found : nullptr;
+  }
+
+  // Nearly all nodes have the same families, and a search would miss the CPU's cache five times.
+  static std::size_t& last_place() {
+    thread_local std::size_t place = 0;
+    return place;
   }
 
   std::uint64_t name = 0;              // A block's checksum, or a hash of the members' names.

@@ -218,7 +218,7 @@ Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, std::size_t
     if (series == nullptr || !series->file) return fail(Code::failed, "no_sums", "a member has no sums");
     TH_TRY(take(*series, {0, series->place.members}, TH_TRY(reader.peaks(*series, buffer))));
   }
-  if (recipe.family->is_coarse && recipe.layout != nullptr) {
+  if (recipe.layout != nullptr) {
     std::vector<TopCells*> tops;
     for (Totals& each : totals) tops.push_back(&*each.tops);
     TH_TRY(TopCells::round_up_buckets(tops));

@@ -101,7 +101,7 @@ void Demand::make_room() {
 
 void Demand::set_menu(std::shared_ptr<const Menu> menu) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(counts_, [&](const auto& each) { return !menu_->find(each.first) != !menu->find(each.first); });
+  absl::erase_if(counts_, [&](const auto& each) { return !menu_->find(each.first) != !menu->find(each.first); });
   std::erase_if(wanted_large_, [&](const SumsKey& key) { return !menu->find(key); });
   menu_ = std::move(menu);
 }
@@ -122,6 +122,7 @@ std::vector<Use> Demand::take_uses(bool with_listed) {
     if ((counted.large_worth /= 2) < kWorthWanting) wanted_large_.erase(key);
     counted.next_wish = std::max(counted.next_wish / 2, kWorthWanting);
   }
+  std::ranges::sort(uses, {}, &Use::key);
   return uses;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
 #include <atomic>
-#include <map>
 #include <mutex>
 #include <set>
 
@@ -83,7 +84,7 @@ class Demand {
   std::atomic<Instant> lacking_until_ = Instant::min();
   std::mutex mutex_;  // Guards the rest.
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
-  std::map<SumsKey, Counted> counts_;
+  absl::node_hash_map<SumsKey, Counted> counts_;
   std::set<SumsKey> lacked_;
   std::set<SumsKey> wanted_large_;
   Instant halved_at_ = env_.loop.now();

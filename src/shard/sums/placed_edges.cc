@@ -28,7 +28,7 @@ class Placer final : public EmitSink {
   }
 
   // None unless each of so many rows was placed.
-  std::vector<PlacedColumn> finish(std::uint32_t rows) && {
+  PlacedColumns finish(std::uint32_t rows) && {
     if (columns_.empty() || columns_[0].cells.size() != rows) return {};
     for (PlacedColumn& column : columns_) {
       column.cells.shrink_to_fit();
@@ -43,14 +43,21 @@ class Placer final : public EmitSink {
  private:
   PlacedRows placed_;
   const std::uint32_t first_tally_;
-  std::vector<PlacedColumn> columns_;
+  PlacedColumns columns_;
 };
+
+void prefetch(const PlacedColumns& columns, rows::Run run) {
+  for (const auto& [cells, narrow_values, values] : columns) {
+    rows::prefetch(&cells[run.begin], run.size() * sizeof cells[0]);
+    if (values.empty()) rows::prefetch(&narrow_values[run.begin], run.size() * sizeof narrow_values[0]);
+  }
+}
 
 }  // namespace
 
 struct PlacedEdges::Group {
-  std::uint64_t function;             // Its PartId has only half of this.
-  std::vector<PlacedColumn> columns;  // None if the function fails on some row, or does not emit once for each.
+  std::uint64_t function;  // Its PartId has only half of this.
+  PlacedColumns columns;   // None if the function fails on some row, or does not emit once for each.
 };
 
 bool PlacedEdges::suits(const abi::Stage& stage, const TopLayout& layout) {
@@ -92,7 +99,7 @@ Result<std::optional<PlacedEdges::Group>> PlacedEdges::place(const rows::TableVe
   const Result<> ran =
       setup_.program->run_shaped(job.stage, job.args, edges, placer, allowance.cut_to(Scheduler::kLongTask));
   if (!ran && ran.error().code != Code::failed && ran.error().code != Code::budget) return std::nullopt;
-  return Group{function_, ran ? std::move(placer).finish(rows.size()) : std::vector<PlacedColumn>()};
+  return Group{function_, ran ? std::move(placer).finish(rows.size()) : PlacedColumns()};
 }
 
 // Sets the parts that are null. Each group's own comes before its columns.
@@ -111,59 +118,80 @@ Result<bool> PlacedEdges::load(const rows::TableVersion& table, const rows::Bloc
   return !contains(parts, nullptr);
 }
 
-Result<std::uint32_t> PlacedEdges::add_group(const WindowPlan::Edge& edge, std::uint32_t group, Parts parts,
-                                             TopCells& cells) {
-  const rows::Run all = rows::rows_of_group(*edge.block, group);
-  const rows::Run in_block = all & edge.rows;
-  const rows::Run run{in_block.begin - all.begin, in_block.end - all.begin};
-  const std::vector<PlacedColumn>& columns = static_cast<const Group*>(parts[0].get())->columns;
-  // A filter picks its rows in no pattern that the CPU would follow.
-  for (const auto& [places, narrow_values, values] : columns) {
-    rows::prefetch(&places[run.begin], run.size() * sizeof places[0]);
-    if (values.empty()) rows::prefetch(&narrow_values[run.begin], run.size() * sizeof narrow_values[0]);
-  }
-  const bool takes_all = predicates_.empty() && edge.skipped == nullptr;
-  rows::Mask mask;
-  if (!takes_all) rows::fill_mask(run.size(), mask.data());
-  if (edge.skipped != nullptr) edge.skipped->clear_from(in_block, mask.data());
-  for (std::size_t at = 0; at < predicates_.size(); ++at)
-    predicates_[at].keep(static_cast<const rows::OwnedColumn*>(parts[1 + at].get())->view(), run, mask.data());
-  for (const PlacedColumn& column : columns)
-    TH_TRY(cells.add(column, run, takes_all ? nullptr : mask.data(), sign_of(edge.role)));
-  return takes_all ? run.size() : rows::count_mask(run.size(), mask.data());
-}
-
-Result<std::optional<std::uint32_t>> PlacedEdges::add(const rows::TableVersion& table, const WindowPlan::Edge& edge,
-                                                      TopCells& cells) {
-  const rows::Block& block = *edge.block;
+// For each group, its own and then its filters' columns. None if the edge does not suit groups.
+PlacedEdges::PartIds PlacedEdges::ids_of(const WindowPlan::Edge& edge) const {
   const rows::Run groups = rows::groups_of(edge.rows);
-  const auto is_stored = [&](const rows::Predicate& each) { return each.position() < block.summary().columns; };
-  if (groups.size() > rows::kMostGroupsOfAnEdge || !std::ranges::all_of(predicates_, is_stored)) return std::nullopt;
-  absl::InlinedVector<rows::PartId, 8> ids;
+  const auto is_stored = [&](const rows::Predicate& each) { return each.position() < edge.block->summary().columns; };
+  PartIds ids;
+  if (!edge.orders.contains(rows::Range::all()) || groups.size() > rows::kMostGroupsOfAnEdge ||
+      !std::ranges::all_of(predicates_, is_stored))
+    return ids;
   for (std::uint32_t group = groups.begin; group < groups.end; ++group) {
     ids.push_back({rows::PartKind::placed, static_cast<std::uint32_t>(function_), group});
     for (const rows::Predicate& each : predicates_) ids.push_back({rows::PartKind::group, each.position(), group});
   }
+  return ids;
+}
+
+void PlacedEdges::foresee(const WindowPlan::Edge& edge, rows::PartHints& hints) const {
+  hints.add(*edge.block, ids_of(edge));
+}
+
+Result<bool> PlacedEdges::take(const rows::TableVersion& table, const WindowPlan::Edge& edge, TopCells& cells,
+                               std::uint64_t& passed) {
+  const rows::Block& block = *edge.block;
+  const PartIds ids = ids_of(edge);
+  if (ids.empty()) return false;
   absl::InlinedVector<std::shared_ptr<const void>, 8> parts(ids.size());
   if (!block.find_all(ids, parts)) {
-    const std::uint64_t name = rows::mix_key(block.summary().sum ^ function_, groups.begin);
+    const std::uint64_t name = rows::mix_key(block.summary().sum ^ function_, ids[0].index);
     cache_ = &block.cache();
     if (!cache_->was_wanted(name)) {
       uncached_.push_back(name);
-      return std::nullopt;
+      return false;
     }
-    if (!TH_TRY(load(table, block, ids, parts))) return std::nullopt;
+    if (!TH_TRY(load(table, block, ids, parts))) return false;
   }
-  const std::size_t each_has = 1 + predicates_.size();
-  for (std::size_t at = 0; at < parts.size(); at += each_has) {
+  for (std::size_t at = 0; at < parts.size(); at += 1 + predicates_.size()) {
     const auto& group = *static_cast<const Group*>(parts[at].get());
-    if (group.function != function_ || group.columns.empty()) return std::nullopt;
+    if (group.function != function_ || group.columns.empty()) return false;
   }
   TH_PROBE("sums.edge_placed");
-  std::uint32_t passed = 0;
-  for (std::uint32_t at = 0; at < groups.size(); ++at)
-    passed += TH_TRY(add_group(edge, groups.begin + at, std::span(parts).subspan(at * each_has), cells));
-  return passed;
+  for (std::size_t at = 0; at < parts.size(); ++at) {
+    const rows::Run run = rows::rows_in_group(edge.rows, ids[at].index);
+    if (ids[at].kind == rows::PartKind::placed) {
+      taken_.push_back({&edge, ids[at].index, &cells, &passed});
+      prefetch(static_cast<const Group*>(parts[at].get())->columns, run);
+    } else {
+      static_cast<const rows::OwnedColumn*>(parts[at].get())->view().values.prefetch(run);
+    }
+    parts_.push_back(std::move(parts[at]));
+  }
+  return true;
+}
+
+Result<> PlacedEdges::add_group(const Taken& taken, Parts parts) {
+  const WindowPlan::Edge& edge = *taken.edge;
+  const rows::Run run = rows::rows_in_group(edge.rows, taken.group);
+  const bool takes_all = predicates_.empty() && edge.skipped == nullptr;
+  rows::Mask mask;
+  if (!takes_all) rows::fill_mask(run.size(), mask.data());
+  if (edge.skipped != nullptr)
+    edge.skipped->clear_from(rows::rows_of_group(*edge.block, taken.group) & edge.rows, mask.data());
+  for (std::size_t at = 0; at < predicates_.size(); ++at)
+    predicates_[at].keep(static_cast<const rows::OwnedColumn*>(parts[1 + at].get())->view(), run, mask.data());
+  for (const PlacedColumn& column : static_cast<const Group*>(parts[0].get())->columns)
+    TH_TRY(taken.cells->add(column, run, takes_all ? nullptr : mask.data(), sign_of(edge.role)));
+  *taken.passed += takes_all ? run.size() : rows::count_mask(run.size(), mask.data());
+  return {};
+}
+
+Result<> PlacedEdges::add_taken() {
+  for (std::size_t at = 0; at < taken_.size(); ++at)
+    TH_TRY(add_group(taken_[at], std::span(parts_).subspan(at * (1 + predicates_.size()))));
+  taken_.clear();
+  parts_.clear();
+  return {};
 }
 
 }  // namespace th::sums

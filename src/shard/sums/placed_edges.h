@@ -20,18 +20,31 @@ class PlacedEdges {
   PlacedEdges(const PlacedEdges&) = delete;
   ~PlacedEdges();
 
-  // Returns the rows that passed, or nothing if the function has to read the edge. Its orders are all.
-  Result<std::optional<std::uint32_t>> add(const rows::TableVersion& table, const WindowPlan::Edge& edge,
-                                           TopCells& cells);
+  // Ahead of take(), with PartHints::prefetch() between them.
+  void foresee(const WindowPlan::Edge& edge, rows::PartHints& hints) const;
+  // False if the function has to read the edge. Otherwise add_taken() adds its rows to the cells, and counts those that
+  // pass. All outlive that.
+  Result<bool> take(const rows::TableVersion& table, const WindowPlan::Edge& edge, TopCells& cells,
+                    std::uint64_t& passed);
+  Result<> add_taken();
 
  private:
   struct Group;
   using Parts = std::span<std::shared_ptr<const void>>;
+  using PartIds = absl::InlinedVector<rows::PartId, 8>;
+  // The rows of an edge in one group.
+  struct Taken {
+    const WindowPlan::Edge* edge;
+    std::uint32_t group;
+    TopCells* cells;
+    std::uint64_t* passed;
+  };
 
+  PartIds ids_of(const WindowPlan::Edge& edge) const;
   Result<bool> load(const rows::TableVersion& table, const rows::Block& block, std::span<const rows::PartId> ids,
                     Parts parts);
   Result<std::optional<Group>> place(const rows::TableVersion& table, const rows::Block& block, std::uint32_t group);
-  Result<std::uint32_t> add_group(const WindowPlan::Edge& edge, std::uint32_t group, Parts parts, TopCells& cells);
+  Result<> add_group(const Taken& taken, Parts parts);
 
   Env& env_;
   const OrderRun::Setup& setup_;
@@ -41,6 +54,9 @@ class PlacedEdges {
   absl::InlinedVector<rows::Predicate, 1> predicates_;
   rows::BlockCache* cache_ = nullptr;
   absl::InlinedVector<std::uint64_t, 16> uncached_;  // As in Edges.
+  absl::InlinedVector<Taken, 32> taken_;
+  absl::InlinedVector<std::shared_ptr<const void>, 64>
+      parts_;  // For each of those, its Group and its filters' columns.
 };
 
 }  // namespace th::sums

@@ -5,11 +5,14 @@
 #include "base/limits.h"
 #include "rows/block/block_cache.h"
 #include "shard/sums/maker.h"
+#include "shard/sums/scout.h"
 
 namespace th::sums {
 namespace {
 
 constexpr std::uint32_t kRoles = 4;
+// What so many partitions read stays in the CPU's cache until it is used.
+constexpr std::size_t kShardsAtOnce = 6;
 
 Role role_of(Edges::Tag tag) { return static_cast<Role>(tag % kRoles); }
 
@@ -36,9 +39,11 @@ Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject,
   if (any != tables.end()) reader_.emplace(cells_, (*any)->layout->segments[0].block->cache().open_files(), &misses);
 }
 
-void Reading::charge(std::size_t shard) {
+void Reading::charge(std::size_t first_shard, std::size_t shards) {
   const Instant now = env_.loop.now();
-  tallied_[shard].worked += now - std::exchange(charged_until_, now);
+  const auto each =
+      std::chrono::nanoseconds(now - std::exchange(charged_until_, now)) / static_cast<std::int64_t>(shards);
+  for (Tallied& tallied : std::span(tallied_).subspan(first_shard, shards)) tallied.worked += each;
 }
 
 // Without peaks only the sign matters, and rows with one tag share their chunks.
@@ -49,32 +54,20 @@ Edges::Tag Reading::tag_of(std::size_t shard, Role role) const {
 
 void Reading::add_edge(std::size_t shard, const WindowPlan::Edge& edge) {
   Tallied& tallied = tallied_[shard];
-  std::uint64_t& once = edge.role == Role::subtracted ? tallied.subtracted_rows : tallied.added_rows;
-  edges_.count_into(is_opening_ || searched_ != nullptr ? tallied.reread_rows : once);
+  edges_.count_into(is_opening_ || searched_ != nullptr ? tallied.reread_rows : tallied.counter_of(edge.role));
   const std::uint64_t listed_rows = edges_.listed_rows();
   edge.block != nullptr ? edges_.add(tag_of(shard, edge.role), *edge.block, edge.rows, edge.orders, edge.skipped)
                         : edges_.add_memory(tag_of(shard, edge.role), *tables_[shard], edge.orders);
   tallied.listed_rows += edges_.listed_rows() - listed_rows;
 }
 
-// False if the function has to read it.
-Result<bool> Reading::add_placed(std::size_t shard, WindowPlan::Edge edge) {
-  if (!placed_ || is_opening_) return false;
-  if (!edge.orders.contains(rows::Range::all())) {
-    const auto [inner, outer] = TH_TRY(edges_.locate(*edge.block, edge.orders));
-    if (inner != outer || !misses_.empty()) return false;
-    edge.rows = edge.rows & inner;
-    if (edge.rows.size() == 0) return true;
-  }
-  const std::optional<std::uint32_t> passed = TH_TRY(placed_->add(*tables_[shard], edge, tops_->cells(shard)));
-  (edge.role == Role::subtracted ? tallied_[shard].subtracted_rows : tallied_[shard].added_rows) += passed.value_or(0);
-  return passed.has_value();
-}
-
 Result<> Reading::add_edges(std::size_t shard, const WindowPlan& plan) {
   TH_TRY(edges_.enter(*tables_[shard]));
   for (const WindowPlan::Edge& edge : plan.edges) {
-    if (!TH_TRY(add_placed(shard, edge))) add_edge(shard, edge);
+    const bool is_placed =
+        placed_ && !is_opening_ &&
+        TH_TRY(placed_->take(*tables_[shard], edge, tops_->cells(shard), tallied_[shard].counter_of(edge.role)));
+    if (!is_placed) add_edge(shard, edge);
   }
   add_edge(shard, {.block = nullptr, .orders = window_, .role = Role::live});  // The memory table.
   return {};
@@ -84,8 +77,6 @@ Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::
   const rows::TableVersion& table = *tables_[shard];
   TH_TRY(edges_.enter(table));
   WindowPlan plan = TH_TRY(planner(*covers_[shard], family_, window_, std::bind_front(&Edges::locate, &edges_)));
-  for (const WindowPlan::Span& span : is_opening_ ? std::span<WindowPlan::Span>() : std::span(plan.spans))
-    SeriesReader::prefetch(*span.series, span.summed);
   charge(shard);
   return plan;
 }
@@ -94,6 +85,12 @@ Result<Reading::Cost> Reading::plan() {
   Cost cost;
   plans_.reserve(tables_.size());
   for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
+    if (shard % kShardsAtOnce == 0) {
+      TH_TRY(edges_.enter(*tables_[shard]));
+      const auto some = covers_.subspan(shard, std::min(kShardsAtOnce, covers_.size() - shard));
+      edges_.foresee(scout(some, family_, window_), window_);
+      charge(shard, some.size());
+    }
     plans_.push_back(TH_TRY(plan_shard(shard, &WindowPlan::with_sums)));
     cost.summed_rows += plans_[shard].summed_rows;
     cost.scanned_rows += plans_[shard].scanned_rows;
@@ -121,6 +118,28 @@ Result<> Reading::read_spans(std::size_t shard) {
     }
   }
   charge(shard);
+  return {};
+}
+
+// All but the rows that the function has to get. Each step is taken for all, so that their waits for memory overlap.
+Result<> Reading::read_plans(std::size_t first_shard, std::size_t shards) {
+  const std::span<const WindowPlan> plans = std::span(plans_).subspan(first_shard, shards);
+  rows::PartHints hints;
+  for (const WindowPlan& plan : plans) {
+    for (const WindowPlan::Span& span : plan.spans)
+      SeriesReader::foresee(*span.series, span.summed, span.part->block, hints);
+    for (const WindowPlan::Edge& edge : placed_ ? std::span(plan.edges) : std::span<const WindowPlan::Edge>())
+      placed_->foresee(edge, hints);
+  }
+  hints.prefetch();
+  for (std::size_t shard = first_shard; shard < first_shard + shards; ++shard) {
+    for (const WindowPlan::Span& span : plans_[shard].spans)
+      SeriesReader::prefetch(*span.series, span.summed, span.part->block);
+    TH_TRY(add_edges(shard, plans_[shard]));
+  }
+  if (placed_) TH_TRY(placed_->add_taken());
+  charge(first_shard, shards);
+  for (std::size_t shard = first_shard; shard < first_shard + shards; ++shard) TH_TRY(read_spans(shard));
   return {};
 }
 
@@ -241,11 +260,12 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
     // A route that lowers the cap is held to it for all the rows that match.
     if (job.budget.rows < env_.limits.default_budget.rows && matched > job.budget.rows)
       return fail(Code::budget, "rows", "more than {} rows match in one partition", job.budget.rows);
-    outcome.details.push_back({.index = setup_.shards[outcome.details.size()].version->index(),
-                               .rows = matched,
-                               .run_us = static_cast<std::uint64_t>(tallied.worked.count()),
-                               .served = Served::sums,
-                               .read_rows = read_rows});
+    outcome.details.push_back(
+        {.index = setup_.shards[outcome.details.size()].version->index(),
+         .rows = matched,
+         .run_us = static_cast<std::uint64_t>(std::chrono::round<Duration>(tallied.worked).count()),
+         .served = Served::sums,
+         .read_rows = read_rows});
   }
   Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, ranks(), setup_.counted));
   if (tops_) {
@@ -261,10 +281,8 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
 }
 
 Result<std::optional<OrderRun::Outcome>> Reading::run() {
-  for (std::size_t shard = 0; shard < plans_.size(); ++shard) {
-    TH_TRY(add_edges(shard, plans_[shard]));
-    TH_TRY(read_spans(shard));
-  }
+  for (std::size_t first = 0; first < plans_.size(); first += kShardsAtOnce)
+    TH_TRY(read_plans(first, std::min(kShardsAtOnce, plans_.size() - first)));
   if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
   if (tops_ && misses_.empty()) TH_TRY(read_open_buckets());

@@ -35,18 +35,20 @@ class Reading final : RowSource, EmitSink {
  private:
   // Of one shard.
   struct Tallied {
+    std::uint64_t& counter_of(Role role) { return role == Role::subtracted ? subtracted_rows : added_rows; }
+
     std::int64_t summed_rows = 0;
     std::uint64_t added_rows = 0;  // These three are those of edges that passed the filters.
     std::uint64_t subtracted_rows = 0;
     std::uint64_t reread_rows = 0;
     std::uint64_t listed_rows = 0;  // Since the last run of the function.
-    Duration worked{};
+    std::chrono::nanoseconds worked{};
   };
 
   Edges::Tag tag_of(std::size_t shard, Role role) const;
   Result<WindowPlan> plan_shard(std::size_t shard, decltype(&WindowPlan::with_sums) planner);
   Result<> read_spans(std::size_t shard);
-  Result<bool> add_placed(std::size_t shard, WindowPlan::Edge edge);
+  Result<> read_plans(std::size_t first_shard, std::size_t shards);
   Result<> add_edges(std::size_t shard, const WindowPlan& plan);
   void add_edge(std::size_t shard, const WindowPlan::Edge& edge);
   Result<> read_edges();
@@ -56,7 +58,8 @@ class Reading final : RowSource, EmitSink {
   std::span<const abi::Rank> ranks() const;
   Result<Bytes> large_partial();
   Result<OrderRun::Outcome> conclude(const PeakCells& peaks);
-  void charge(std::size_t shard);
+  // The time since the last charge, evenly.
+  void charge(std::size_t first_shard, std::size_t shards = 1);
   void end_tag();
 
   Result<bool> next_partition() override;

@@ -16,6 +16,7 @@ constexpr std::size_t kRecordHeadBytes = kChecksumBytes + sizeof(std::int64_t);
 constexpr std::uint32_t kPeaksNumber = 0;  // A record's number is that of its members.
 constexpr std::uint32_t kExtractNumber = UINT32_MAX;
 constexpr std::uint64_t kMostFileBytes = 256_MiB;
+constexpr std::uint32_t kMostPrefetchedBytes = 5_KiB;  // Of a record. The CPU then follows by itself.
 constexpr std::int64_t kMostRows = std::int64_t{1} << 48;
 
 template <class T>
@@ -63,6 +64,13 @@ void seal(std::span<char> piece, std::uint64_t seed, std::uint32_t number) {
 std::pair<std::uint64_t, std::uint32_t> extent_of(const SeriesPlace& place, std::uint32_t members) {
   if (members == place.members) return {place.last_offset, place.last_bytes};
   return {place.first_offset + std::uint64_t{members - 1} * place.stride_bytes, place.record_bytes};
+}
+
+// Nothing unless the row cache may keep it.
+std::optional<rows::PartId> part_of_record(const Series& series, std::uint32_t members, const rows::Block* block) {
+  const std::uint64_t offset = extent_of(series.place, members).first;
+  if (block == nullptr || series.file->has_image() || offset > UINT32_MAX) return std::nullopt;
+  return rows::PartId{rows::PartKind::record, series.file->id(), static_cast<std::uint32_t>(offset)};
 }
 
 void append_head(Bytes& out, std::int64_t rows) {
@@ -290,29 +298,40 @@ Result<SeriesReader::Piece> SeriesReader::read_sealed(const Series& series, std:
   return content;
 }
 
-void SeriesReader::prefetch(const Series& series, rows::Run members) {
-  constexpr std::uint32_t kFirstBytes = 256;  // The CPU then follows by itself.
+void SeriesReader::foresee(const Series& series, rows::Run members, const rows::Block* block, rows::PartHints& hints) {
+  for (const std::uint32_t number : {members.begin, members.end}) {
+    if (const auto id = number > 0 ? part_of_record(series, number, block) : std::nullopt) hints.add(*block, {&*id, 1});
+  }
+}
+
+void SeriesReader::prefetch(const Series& series, rows::Run members, const rows::Block* block) {
   const std::string_view image = series.file->image_;
   for (const std::uint32_t number : {members.begin, members.end}) {
+    if (number == 0) continue;
     const auto [offset, size_bytes] = extent_of(series.place, number);
-    if (number > 0 && offset < image.size()) rows::prefetch(&image[offset], std::min(size_bytes, kFirstBytes));
+    if (offset < image.size()) {
+      rows::prefetch(&image[offset], std::min(size_bytes, kMostPrefetchedBytes));
+    } else if (const auto id = part_of_record(series, number, block)) {
+      if (const auto kept = block->find<Bytes>(*id))
+        rows::prefetch(kept->data(), std::min(size_bytes, kMostPrefetchedBytes));
+    }
   }
 }
 
 Result<SeriesReader::Piece> SeriesReader::record_of(const Series& series, std::uint32_t members,
                                                     const rows::Block* block) {
   const auto [offset, size_bytes] = extent_of(series.place, members);
-  if (block == nullptr || series.file->has_image() || offset > UINT32_MAX)
-    return read_sealed(series, offset, size_bytes, members, buffer_);
-  const rows::PartId id{rows::PartKind::record, series.file->id(), static_cast<std::uint32_t>(offset)};
-  cached_ = block->find<Bytes>(id);
+  const std::optional<rows::PartId> id = part_of_record(series, members, block);
+  if (!id) return read_sealed(series, offset, size_bytes, members, buffer_);
+  cached_ = block->find<Bytes>(*id);
   if (cached_) {
     TH_PROBE("sums.record_cached");
     return *cached_;
   }
   const Piece record = TH_TRY(read_sealed(series, offset, size_bytes, members, buffer_));
-  if (record && block->cache().is_wanted_again(rows::mix_key(series.place.seed, members)))
-    block->keep(id, Bytes(*record), record->size() + rows::kPartBytes);
+  if (record && (misses_ == nullptr || !misses_->is_retry()) &&
+      block->cache().is_wanted_again(rows::mix_key(series.place.seed, members)))
+    block->keep(*id, Bytes(*record), record->size() + rows::kPartBytes);
   return record;
 }
 

@@ -6,6 +6,7 @@
 
 #include "rows/block/block.h"
 #include "rows/block/misses.h"
+#include "rows/block/part_hints.h"
 #include "rows/column/packed.h"
 #include "shard/sums/cells.h"
 #include "shard/sums/large_sums.h"
@@ -124,8 +125,9 @@ class SeriesReader {
   // If the series' block is given, the row cache keeps the records that a second order wants.
   Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops,
                            const rows::Block* block = nullptr);
-  // A hint to the CPU, some microseconds before that.
-  static void prefetch(const Series& series, rows::Run members);
+  // Two steps that have the CPU fetch those records, with PartHints::prefetch() between them.
+  static void foresee(const Series& series, rows::Run members, const rows::Block* block, rows::PartHints& hints);
+  static void prefetch(const Series& series, rows::Run members, const rows::Block* block);
   // The same for a large series. All calls have the same sums.
   Result<std::int64_t> add(const Series& series, rows::Run members, LargeSums& sums);
   // The table lies in `buffer`. It is empty after a miss.

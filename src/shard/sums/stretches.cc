@@ -37,7 +37,7 @@ Stretches::Stretches(const rows::Layout& layout, std::uint32_t least_rows, std::
   Blocks sealed;
   absl::flat_hash_set<std::uint64_t> names;
   for (auto block = layout.segments.begin(); block != layout.segments.end(); ++block) {
-    if (block->rows >= least_rows && names.insert(block->block->summary().sum).second)
+    if ((block < sealed_end || block->rows >= least_rows) && names.insert(block->block->summary().sum).second)
       (block < sealed_end ? sealed : apart).push_back(&*block);
   }
   std::ranges::stable_sort(sealed, {}, start_of);
@@ -48,6 +48,7 @@ Stretches::Stretches(const rows::Layout& layout, std::uint32_t least_rows, std::
     (inside > kMostOverlapped ? apart : narrow).push_back(block);
   }
   if (!narrow.empty()) halve(narrow, most_blocks(block_rows), *this);
+  std::erase_if(apart, [least_rows](const rows::Segment* block) { return block->rows < least_rows; });
 }
 
 }  // namespace th::sums

@@ -9,7 +9,7 @@ namespace th::sums {
 struct Stretches {
   using Blocks = std::vector<const rows::Segment*>;
 
-  // The layout outlives it. Blocks of fewer than `least_rows` are left out.
+  // The layout outlives it. Blocks of fewer than `least_rows` are left out, unless they belong to a stretch.
   Stretches(const rows::Layout& layout, std::uint32_t least_rows, std::uint32_t block_rows);
 
   // Ascending, with at least two blocks each.

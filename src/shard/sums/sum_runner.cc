@@ -93,11 +93,12 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
   // The run on all rows refuses it at once.
   if (pending.setup.is_withdrawn() || began >= pending.setup.deadline) return Served::failed;
   if (pending.parkings > 0) pending.parked += began - pending.tried_at;
-  rows::Misses misses;
+  rows::Misses& misses = pending.misses;
   if (pending.parkings > kMostParkings) misses.be_patient();
+  if (!misses.empty()) misses.try_again();
   Result<Verdict> verdict = Served::failed;
-  for (int tries = 0; tries < kMostTries; ++tries) {
-    verdict = attempt(pending, misses);
+  for (int tries = 0; tries < kMostTries && misses.empty(); ++tries) {
+    verdict = read(pending);
     if (verdict || verdict.error().reason != kDamagedSums) break;
     TH_PROBE("sums.damage_met");
     damage_.Increment();
@@ -115,7 +116,8 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
   return Served::failed;
 }
 
-Result<SumRunner::Verdict> SumRunner::attempt(Pending& pending, rows::Misses& misses) {
+Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
+  rows::Misses& misses = pending.misses;
   const Setup& setup = pending.setup;
   const TableId table = setup.job.inputs[0].table;
   const rows::Shape& shape = *setup.shards[0].version->find(table)->layout->shape;

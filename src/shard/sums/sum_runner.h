@@ -42,13 +42,14 @@ class SumRunner {
     Duration worked{};
     Duration parked{};
     Instant tried_at;
+    rows::Misses misses;
   };
   enum class Again : std::uint8_t { as_dear, after_the_disk, after_the_making };
   using Verdict = std::variant<OrderRun::Outcome, Served, Again>;
 
   void submit(std::unique_ptr<Pending> pending);
   Verdict attempt(Pending& pending);
-  Result<Verdict> attempt(Pending& pending, rows::Misses& misses);
+  Result<Verdict> read(Pending& pending);
   void conclude(std::unique_ptr<Pending> pending, Verdict verdict);
   void scan_or_wait(std::unique_ptr<Pending> pending);
   void submit_after(Duration pause, std::unique_ptr<Pending> pending);

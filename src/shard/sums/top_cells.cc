@@ -127,9 +127,9 @@ bool PlacedRows::set(const Emitted& emitted, std::uint32_t rows) {
   return magnitude_ <= INT64_MAX;
 }
 
-void PlacedRows::append_to(std::vector<PlacedColumn>& columns, std::uint32_t rows) const {
+void PlacedRows::append_to(PlacedColumns& columns, std::uint32_t rows) const {
   columns.resize(columns_.size());
-  for (auto out = columns.begin(); const Column& column : columns_) {
+  for (auto* out = columns.begin(); const Column& column : columns_) {
     out->cells.insert(out->cells.end(), column.cells.begin(), column.cells.begin() + rows);
     out->values.insert(out->values.end(), column.values.begin(), column.values.begin() + rows);
     ++out;

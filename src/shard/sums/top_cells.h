@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include "sandbox/columns.h"
 #include "shard/sums/top_extract.h"
 #include "shard/sums/top_slots.h"
@@ -20,6 +22,7 @@ struct PlacedColumn {
   std::vector<std::int32_t> narrow_values;  // One of these two is empty.
   std::vector<std::int64_t> values;
 };
+using PlacedColumns = absl::InlinedVector<PlacedColumn, 1>;
 
 // The cell that each row of a chunk adds to in each measure of a function's tops, and what it adds. Finding those takes
 // five times as long as adding them, so a pass for many filters finds them once. One thread.
@@ -34,7 +37,7 @@ class PlacedRows {
   // In its WatchList, by row.
   std::span<const std::uint32_t> slots(std::size_t top) const { return slots_[top]; }
   // Appends so many rows to the wide values of a column for each measure. The layout's cells fit.
-  void append_to(std::vector<PlacedColumn>& columns, std::uint32_t rows) const;
+  void append_to(PlacedColumns& columns, std::uint32_t rows) const;
 
  private:
   friend class TopCells;

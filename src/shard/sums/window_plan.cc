@@ -50,20 +50,16 @@ class Planner {
     return part.block != nullptr ? add_block(part, /*is_removed=*/false) : add_members(part);
   }
 
-  Result<> add_live(const rows::Block& block, const rows::RowSet* dead) {
-    add_edge(block, TH_TRY(locate_(block, window_)).outer, window_, Role::live, dead);
+  Result<> add_rows(const rows::Block& block, Range orders, Role role, const rows::RowSet* skipped = nullptr) {
+    const Located at = TH_TRY(locate_(block, orders));
+    add_edge(block, at.outer, at.inner == at.outer ? Range::all() : orders, role, skipped);
     return {};
   }
 
   Result<> add_block(const Part& part, bool is_removed) {
     const rows::Block& block = *part.block;
-    if (part.is_scanned) return add_live(block, part.dead);
+    if (part.is_scanned) return add_rows(block, window_, Role::live, part.dead);
     const Role role = is_removed ? Role::subtracted : part.is_clean ? Role::live : Role::counted;
-    // The scan finds the window in such a block as quickly.
-    if (part.is_tiny && part.first_row == 0) {
-      add_edge(block, {0, static_cast<std::uint32_t>(part.rows)}, window_, role);
-      return {};
-    }
     Located at = TH_TRY(locate_(block, window_));
     // Then no row of an edge needs its order read.
     const bool is_exact = at.inner == at.outer;
@@ -74,7 +70,7 @@ class Planner {
     const std::optional<Cut> cut = serves ? nearest_steps(part, *series, at) : std::nullopt;
     if (!cut) {
       if (const Series* tried = part.node != nullptr ? part.node->find(family_) : nullptr;
-          series == nullptr && !is_removed && (tried == nullptr || tried->file))
+          series == nullptr && !is_removed && !part.is_tiny && (tried == nullptr || tried->file))
         plan_.unmade_rows = std::max(plan_.unmade_rows, part.rows);
       add_edge(block, at.outer, unless_exact(window_), role);
       return {};
@@ -113,7 +109,6 @@ class Planner {
   }
 
   Result<> add_members(const Part& part) {
-    rows::prefetch(part.outlines.data(), std::span(part.outlines).size_bytes());
     const Series* const series = needs_ == Needs::records ? part.node->usable(family_) : nullptr;
     if (series != nullptr && series->place.is_large) return add_large(part, *series);
     const auto is_inside = [&](const Part::Outline& each) { return each.is_whole && window_.contains(each.orders); };
@@ -171,9 +166,7 @@ class Planner {
     if (window_.contains(block.orders)) return {};
     TH_PROBE("sums.block_cut_from_above");
     const auto subtract = [&](Range orders) -> Result<> {
-      if (orders.overlaps(block.orders))
-        add_edge(*block.block, TH_TRY(locate_(*block.block, orders)).outer, orders, Role::subtracted);
-      return {};
+      return orders.overlaps(block.orders) ? add_rows(*block.block, orders, Role::subtracted) : Result<>();
     };
     if (window_.min > INT64_MIN) TH_TRY(subtract({INT64_MIN, window_.min - 1}));
     return window_.max < INT64_MAX ? subtract({window_.max + 1, INT64_MAX}) : Result<>();
@@ -200,11 +193,12 @@ class Planner {
     return {};
   }
 
-  // If the member before it has a span up to its end, the record before that member spares reading its last one.
+  // If the block before it has a span up to its end, the record before that block spares reading its last one. That
+  // does not hold for a stretch: its buckets are rounded up, so they may be subtracted only from its own.
   void add_span(WindowPlan::Span span) {
     if (WindowPlan::Span* const last = plan_.spans.empty() ? nullptr : &plan_.spans.back();
         last != nullptr && span.members.begin > 0 && last->part == &span.part->members[span.members.begin - 1] &&
-        last->summed.end == last->series->place.members && !last->series->place.is_large) {
+        last->part->block != nullptr && last->summed.end == last->series->place.members) {
       last->summed.end = 0;
       --span.summed.begin;
     }
