@@ -57,7 +57,7 @@ void CompositeKeys::find_repeats(Places rows, std::span<std::uint16_t> slots) co
     for (std::size_t at = 0; at < rows.size(); ++at) {
       const std::uint16_t other = rows[slots[at]];
       if (cells.values[rows[at]] != cells.values[other] || cells.flags[rows[at]] != cells.flags[other]) [[unlikely]]
-        slots[at] = static_cast<std::uint16_t>(rows.size() + at);
+        slots[at] = static_cast<std::uint16_t>(at);
     }
   }
 }
@@ -91,7 +91,7 @@ Result<> CompositeKeys::spell(Places rows, TextList& made, std::int64_t* codes,
   std::size_t count = rows.back() + 1U == rows.size() ? number_densely(slots) : 0;
   if (count == 0) {
     find_repeats(rows, slots);
-    count = 2 * rows.size();
+    count = rows.size();
   }
   std::fill_n(by_slot.begin(), count, kNoCode);
   const std::int64_t first_code = texts_.size() + made.size();
