@@ -26,6 +26,8 @@ std::span<const Endpoint> endpoints() {
       {"GET", "/v1/tables/{name}", Need::any_token, get_table},
       {"PUT", "/v1/tables/{name}", Need::admin, put_table},
       {"DELETE", "/v1/tables/{name}", Need::admin, drop_table},
+      {"POST", "/v1/tables/{name}/rename-column", Need::admin, rename_column},
+      {"POST", "/v1/tables/{name}/drop-column", Need::admin, drop_column},
       {"POST", "/v1/tables/{name}/purge", Need::admin, purge_table},
       {"POST", "/v1/tables/{name}/stages", Need::write, begin_stage, Query::taken},
       {"PUT", "/v1/tables/{name}/stages/{id}", Need::write, renew_stage},

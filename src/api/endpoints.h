@@ -91,7 +91,7 @@ void serve_backups(ApiParts& parts);
 Result<GroupId> parse_data_group(const Catalog& catalog, std::string_view text);
 
 Handler call_service, call_query, get_call, get_receipt;                                  // call_endpoints.cc
-Handler list_tables, get_table, put_table, drop_table;                                    // table_endpoints.cc
+Handler list_tables, get_table, put_table, rename_column, drop_column, drop_table;        // table_endpoints.cc
 Handler begin_stage, renew_stage, prepare_stage, swap_stage, abandon_stage;               // staging_endpoints.cc
 Handler set_mirror, end_mirror, reopen_table;                                             // staging_endpoints.cc
 Handler insert_rows, delete_rows, delete_key, read_key;                                   // row_endpoints.cc

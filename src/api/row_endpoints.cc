@@ -81,7 +81,8 @@ Result<std::optional<std::uint64_t>> number_in_header(const Exchange& exchange, 
 // Every request of release 0.8.0's commands names the rescues.
 Result<Sender> sender_of(const Exchange& exchange) {
   if (exchange.request.header("tallyhost-rescues")) return command_is_too_old();
-  return Sender{TH_TRY(number_in_header(exchange, kLossesHeader)), TH_TRY(number_in_header(exchange, kWriterHeader))};
+  return Sender{TH_TRY(number_in_header(exchange, kLossesHeader)), TH_TRY(number_in_header(exchange, kWriterHeader)),
+                TH_TRY(number_in_header(exchange, "tallyhost-table-version"))};
 }
 
 Result<> insert_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::insert); }

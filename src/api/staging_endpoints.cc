@@ -1,9 +1,10 @@
 #include <absl/strings/numbers.h>
 
-#include "api/endpoints.h"
+#include "api/column_changes.h"
 #include "api/json.h"
 #include "catalog/staging.h"
 #include "cluster/routing/ask_all.h"
+#include "ingest/formats/schema_json.h"
 #include "ingest/sources/source_protocol.h"
 #include "shard/sums/keeper_protocol.h"
 
@@ -55,6 +56,11 @@ Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
   BeginStage begin{exchange.parameters[0], TH_TRY(meant_table(exchange))};
   begin.version = TH_TRY(number_in(exchange, "tallyhost-table-version"));
   begin.mirror = TH_TRY(source_in(exchange, "mirror"));
+  if (!exchange.request.body.empty()) {
+    if (!exchange.caller.principal->rights.admin)
+      return fail(Code::forbidden, "no_right", "only an admin can give a table a new schema");
+    begin.schema.set(kColumnsLevel, TH_TRY(parse_schema(exchange.request.body)));
+  }
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
   begin.holder = origin.key ? checksum(encode(origin.key->id)) : parts.env.loop.random();
   const auto render = [&parts, name = begin.name, holder = begin.holder](const Unheard& /*the fence covers them*/) {
@@ -62,7 +68,7 @@ Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
     if (stage == nullptr || stage->holder != holder) return problem(stage_gone(name).error());
     return json_response({{"stage", stage->table.id.value}, {"lease_ms", parts.env.limits.stage_lease / 1ms}});
   };
-  parts.cluster.change(std::move(begin), exchange.answer<Unheard>(render), std::move(origin));
+  begin_checked_stage(parts, std::move(begin), std::move(origin), exchange.answer<Unheard>(render));
   return {};
 }
 
@@ -95,7 +101,7 @@ Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> swap_stage(ApiParts& parts, Exchange& exchange) {
-  return change_catalog(parts, exchange, SwapStage{exchange.parameters[0], TH_TRY(meant_stage(exchange))});
+  return change_columns(parts, exchange, SwapStage{exchange.parameters[0], TH_TRY(meant_stage(exchange))});
 }
 
 Result<> abandon_stage(ApiParts& parts, Exchange& exchange) {

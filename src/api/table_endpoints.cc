@@ -1,8 +1,9 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 
-#include "api/endpoints.h"
+#include "api/column_changes.h"
 #include "api/json.h"
+#include "base/codec.h"
 #include "ingest/formats/schema_json.h"
 
 namespace th {
@@ -10,6 +11,13 @@ namespace {
 
 bool may_see(const Caller& caller, const std::string& table) {
   return caller.may(Need::read, table) || caller.may(Need::write, table);
+}
+
+// It enters the catalog's log, and a refusal that quotes it is kept there.
+Result<std::string> column_in(const Json& body, const char* field) {
+  std::string name = TH_TRY(text_field(body, field));
+  if (!name.empty() && name.size() <= kMaxColumnNameBytes) return name;
+  return fail(Code::bad_request, "bad_schema", "a column's name must have 1 to {} bytes", kMaxColumnNameBytes);
 }
 
 }  // namespace
@@ -31,7 +39,10 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   const TableInfo* table = catalog.find_table(name, TH_TRY(table_id_of(exchange)));
   if (table == nullptr) table = catalog.find_table(name);
   if (table == nullptr) return no_such_table(name);
-  HttpResponse response = json_response(Json::parse(schema_to_json(table->schema)));
+  Json body = Json::parse(schema_to_json(table->schema));
+  // The commands also need its holes and its former names.
+  if (exchange.request.header("tallyhost-encoded")) body["encoded"] = absl::Base64Escape(encode(table->schema));
+  HttpResponse response = json_response(body);
   const auto tell = [&](const char* header, auto value) {
     response.headers.emplace_back(header, fmt::to_string(value));
   };
@@ -52,8 +63,20 @@ Result<> put_table(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   auto schema = parse_schema(exchange.request.body);
   if (!schema) return refuse_unless_repeated(parts, exchange, std::move(schema).error());
-  return change_catalog(parts, exchange,
+  return change_columns(parts, exchange,
                         DefineTable{exchange.parameters[0], *std::move(schema), /*keeps_sources=*/true});
+}
+
+Result<> rename_column(ApiParts& parts, Exchange& exchange) {
+  const Json body = TH_TRY(parse_object(exchange.request.body, {"column", "name"}));
+  return change_columns(
+      parts, exchange,
+      RenameColumn{exchange.parameters[0], TH_TRY(column_in(body, "column")), TH_TRY(column_in(body, "name"))});
+}
+
+Result<> drop_column(ApiParts& parts, Exchange& exchange) {
+  const Json body = TH_TRY(parse_object(exchange.request.body, {"column"}));
+  return change_columns(parts, exchange, DropColumn{exchange.parameters[0], TH_TRY(column_in(body, "column"))});
 }
 
 Result<> drop_table(ApiParts& parts, Exchange& exchange) {

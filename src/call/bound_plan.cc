@@ -8,7 +8,9 @@
 
 #include "base/path.h"
 #include "call/key_check.h"
+#include "catalog/columns.h"
 #include "deploy/manifest_check.h"
+#include "rows/column/history.h"
 
 namespace th {
 namespace {
@@ -126,11 +128,13 @@ Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, con
   if (table == scope.catalog->tables.end()) {
     return fail(Code::failed, "table_missing", "the service reads the table {}, which does not exist", input.table);
   }
-  const Schema& schema = table->second.schema;
+  Schema scratch;
+  const Schema& schema = schema_seen_by(*scope.version, input.table, table->second, scratch);
   auto spec = [&]() -> Result<ScanSpec> {
     TH_TRY(check_filters(scope.program->manifest(), input.table, schema, filters));
     ScanSpec bound = TH_TRY(bind_scan(table->second.id, schema, input, filters));
     if (input.grouped) TH_TRY(check_order(scope, input.table, schema));
+    bound.known_change.set(kColumnsLevel, last_change(scope.catalog->coming_table(input.table).schema));
     return bound;
   }();
   if (!spec) return fail(Code::failed, "bad_plan", "table {}: {}", input.table, spec.error().detail);
@@ -155,7 +159,9 @@ std::optional<ColumnId> latest_by(const CallScope& scope, const abi::Plan& plan)
       stage.shape != abi::Shape::row || stage.inputs.size() != 1 || plan.filters[0].size() == kMaxFilters) {
     return std::nullopt;
   }
-  const Schema& schema = scope.catalog->tables.at(stage.inputs[0].table).schema;
+  const std::string& table = stage.inputs[0].table;
+  Schema scratch;
+  const Schema& schema = schema_seen_by(*scope.version, table, scope.catalog->tables.at(table), scratch);
   const auto wants_latest = [&](const abi::Ordering& ordering) {
     const Column* const column = schema.find(ordering.cell_column);
     return column != nullptr && column->id == schema.order_by && !ordering.ascending && ordering.conditions.empty();
@@ -244,7 +250,7 @@ Result<BoundPlan> bind_plan(const CallScope& scope, abi::Plan plan, const Limits
   }
   job.latest_by = latest_by(scope, plan);
   job.orderings = std::move(plan.orderings);
-  TH_TRY(check_keys(manifest, scope.version->artifact, plan, *scope.catalog));
+  TH_TRY(check_keys(manifest, *scope.version, plan, *scope.catalog));
   BoundPlan bound{.stage = plan.stage, .job = encode(job)};
   bound.is_composite = job.is_composite();
   bound.is_ranking = !job.orderings.empty() ||

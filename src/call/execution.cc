@@ -313,7 +313,8 @@ void Execution::gather() {
 // The size of the replies depends on the forecast, on the hosts' estimates, on retries and on who leads what. None of
 // those may put a call over a cap for good, so the plan starts again without each in turn.
 void Execution::on_plan_failed(Error error) {
-  if (error.reason == "table_missing") return start_over_if_swapped(std::move(error));
+  if (error.reason == "table_missing" || error.reason == kColumnsChanged)
+    return start_over_if_swapped(std::move(error));
   if (gather_ && gather_->next_forecast()) {
     TH_PROBE("sketches_proved_no_top");
     outcome_.timing.merge_us += lap();
@@ -360,20 +361,23 @@ void Execution::on_plan_failed(Error error) {
 }
 
 void Execution::start_over_if_swapped(Error error) {
-  doing_ = "looking for a table that has been replaced";
+  doing_ = "looking for a table that has been replaced or altered";
   auto refreshed = guarded([this, error = std::move(error)](Result<> fresh) mutable {
     if (!fresh) return refuse(std::move(fresh).error());
     const auto is_swapped = [this](const std::string& name) {
       const TableInfo* then = scope_.catalog->find_table(name);
       const TableInfo* now = parts_.cluster.catalog()->find_table(name);
-      return then != nullptr && now != nullptr && then->id != now->id;
+      if (then == nullptr || now == nullptr) return false;
+      return then->id != now->id || then->version != now->version ||
+             scope_.catalog->coming_table(name).version != parts_.cluster.catalog()->coming_table(name).version;
     };
     if (std::ranges::none_of(scope_.version->tables, is_swapped)) {
       const auto is_listed = [this](const std::string& name) {
         return parts_.cluster.catalog()->find_table(name) != nullptr;
       };
-      // A standby's partitions take each cut before its catalog does.
-      if (scope_.catalog->is_standby() && std::ranges::all_of(scope_.version->tables, is_listed))
+      // A standby's partitions take each cut before its catalog does, and so do all with the drop of a column.
+      const bool is_behind = scope_.catalog->is_standby() || error.reason == kColumnsChanged;
+      if (is_behind && std::ranges::all_of(scope_.version->tables, is_listed))
         return void(env_.loop.start_timer(4 * kSwapPollGap, guarded([this, error] { start_over_if_swapped(error); })));
       return refuse(with_advice_after_a_rescue(std::move(error), *parts_.cluster.catalog(), scope_.version->tables));
     }

@@ -3,7 +3,9 @@
 #include <absl/strings/match.h>
 
 #include <algorithm>
+#include <array>
 
+#include "catalog/columns.h"
 #include "deploy/manifest_check.h"
 #include "rows/column/scan_spec.h"
 
@@ -75,7 +77,7 @@ Result<> check_type(const abi::Plan& plan, const std::string& table, const Colum
 
 }  // namespace
 
-Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const abi::Plan& plan,
+Result<> check_keys(const abi::Manifest& manifest, const ServiceVersion& version, const abi::Plan& plan,
                     const Catalog& catalog) {
   if (!plan.keys) return {};
   const abi::Input* first = nullptr;
@@ -83,15 +85,19 @@ Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const
   const auto is_named = [&](const abi::Input& input) {
     return std::ranges::count(plan.key_columns, input.table, &abi::KeyColumn::table) != 0;
   };
+  const auto schema_of = [&](const abi::Input& input, Schema& scratch) -> const Schema& {
+    return schema_seen_by(version, input.table, catalog.tables.at(input.table), scratch);
+  };
+  std::array<Schema, 2> scratch;
   for (const abi::Input& input : stage.inputs) {
-    const Schema& schema = catalog.tables.at(input.table).schema;
+    const Schema& schema = schema_of(input, scratch[0]);
     const Column& key = key_of(schema);
     if (const Result<> same = check_declarations(manifest, plan, input.table, schema); !same) {
       return bad_keys("table {}: {}", input.table, same.error().detail);
     }
     TH_TRY(check_type(plan, input.table, key));
     if (std::ranges::count(manifest.partition_columns, input.table, &abi::KeyColumn::table) == 0) {
-      TH_TRY(check_unchanged(catalog, artifact, input.table, key));
+      TH_TRY(check_unchanged(catalog, version.artifact, input.table, key));
     }
     if (input.looked_up) continue;
     // The groups of a `key` function say that their columns hold the same keys.
@@ -103,7 +109,7 @@ Result<> check_keys(const abi::Manifest& manifest, const Digest& artifact, const
     }
     if (first == nullptr) first = &input;
     // A guest that gives no type cannot name columns either, so other names alone prove nothing against it.
-    const Column& other = key_of(catalog.tables.at(first->table).schema);
+    const Column& other = key_of(schema_of(*first, scratch[1]));
     const bool named_alike = other.name == key.name && (first->table == input.table || !is_own_id(manifest, key));
     if (deploy::key_type(other) != deploy::key_type(key) || (plan.key_type && !named_alike)) {
       return bad_keys(

@@ -98,6 +98,14 @@ struct TableJob {
   Since<3, TableFence> fence;
 };
 
+// One version of a table, whatever swaps it goes through.
+struct TableMoment {
+  TableId first_generation;
+  std::uint64_t version = 0;
+
+  bool operator==(const TableMoment&) const = default;
+};
+
 struct ServiceVersion {
   std::uint32_t number = 0;
   Digest artifact{};                // SHA-256 of the .wasm.
@@ -105,6 +113,8 @@ struct ServiceVersion {
   std::vector<std::string> tables;  // All that it may read.
   std::string deployed_by;
   std::int64_t deployed_us = 0;
+  // Those of its tables whose columns had been changed by its deploy. See schema_seen_by().
+  Since<3, std::map<std::string, TableMoment>> seen_tables;
 };
 
 // Tells a version from all others, also from those of other services with the same .wasm.

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "base/contains.h"
+#include "catalog/columns.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
 #include "catalog/restore.h"
@@ -22,89 +23,20 @@ Result<> check_room(const Map& map, const std::string& name, std::string_view wh
   return fail(Code::conflict, "too_many", "a cluster holds at most {} {}", kMostNames, what);
 }
 
-Result<> check_alteration(const std::string& name, const Schema& now, const Schema& wanted) {
-  const auto refuse = [&](std::string_view why) {
-    return fail(Code::conflict, "schema_differs", "table {} exists with another schema: {}", name, why);
-  };
-  if (wanted.columns.size() < now.columns.size()) return refuse("columns cannot be removed");
-  for (std::size_t i = 0; i < wanted.columns.size(); ++i) {
-    const Column& column = wanted.columns[i];
-    if (i < now.columns.size() && column != now.columns[i]) {
-      return refuse(fmt::format("column {} cannot be changed or moved", now.columns[i].name));
-    }
-    if (i >= now.columns.size() && !column.nullable) {
-      return refuse(fmt::format("the new column {} must be nullable", column.name));
-    }
-  }
-  if (wanted.partition_by != now.partition_by || wanted.order_by != now.order_by ||
-      wanted.primary_key != now.primary_key) {
-    return refuse("partition_by, order_by and primary_key cannot be changed");
-  }
-  return {};
-}
-
 Result<> run(Catalog& catalog, const DefineTable& define, std::uint64_t id_seed) {
   TH_TRY(validate(define.schema));
+  if (catalog.tables.contains(define.name)) return alter_table(catalog, define);
   if (const auto job = catalog.table_jobs.find(define.name); job != catalog.table_jobs.end()) {
     if (!job->second.drop && job->second.table.schema == define.schema) return {};
     return table_busy(define.name);
   }
-  const auto existing = catalog.tables.find(define.name);
-  if (existing == catalog.tables.end()) {
-    TH_TRY(check_room(catalog.tables, define.name, "tables"));
-    TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
-    catalog.table_jobs[define.name] = {
-        .table = {new_table_id(catalog, id_seed), 1, define.schema, define.keeps_sources}};
-    catalog.table_jobs[define.name].table.marks_plain_rows.set(catalog.level, true);
-    catalog.table_jobs[define.name].table.checked_losses.set(catalog.level, catalog.losses());
-    return {};
-  }
-  TableInfo table = existing->second;
-  if (table.schema == define.schema) return {};
-  TH_TRY(check_alteration(define.name, table.schema, define.schema));
-  ++table.version;
-  table.schema = define.schema;
-  catalog.table_jobs[define.name] = {.table = std::move(table)};
+  TH_TRY(check_room(catalog.tables, define.name, "tables"));
+  TH_TRY(check_room(catalog.table_jobs, define.name, "unfinished changes of tables"));
+  TableInfo& table = catalog.table_jobs[define.name].table;
+  table = {new_table_id(catalog, id_seed), 1, define.schema, define.keeps_sources};
+  table.marks_plain_rows.set(catalog.level, true);
+  table.checked_losses.set(catalog.level, catalog.losses());
   return {};
-}
-
-// A service that names no column for its keys means the one that partitioned the table when it was deployed.
-void note_former_key(Catalog& catalog, const std::string& table, const Schema& schema) {
-  decltype(catalog.former_keys) listed;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) {
-      listed.insert(catalog.former_keys.extract(version.artifact));
-      if (std::ranges::count(version.tables, table) == 0) continue;
-      listed[version.artifact].emplace(table, *schema.find(schema.partition_by));
-    }
-  }
-  catalog.former_keys = std::move(listed);
-}
-
-void keep_orders_of_listed_versions(Catalog& catalog, decltype(Catalog::former_orders)::Wrapped orders) {
-  decltype(orders) listed;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) listed.insert(orders.extract(VersionMark::of(version)));
-  }
-  catalog.former_orders.set(catalog.level, std::move(listed));
-}
-
-// A service cannot say in which order it needs a key's rows, so it means the one that the table had at its deploy.
-void note_former_order(Catalog& catalog, const std::string& table, const Schema& schema) {
-  auto orders = *catalog.former_orders;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) {
-      if (contains(version.tables, table)) orders[VersionMark::of(version)].emplace(table, row_order(schema));
-    }
-  }
-  keep_orders_of_listed_versions(catalog, std::move(orders));
-}
-
-void inherit_former_orders(Catalog& catalog, const ServiceVersion& earlier, const ServiceVersion& heir) {
-  auto orders = *catalog.former_orders;
-  if (const auto found = orders.find(VersionMark::of(earlier)); found != orders.end())
-    orders[VersionMark::of(heir)] = found->second;
-  keep_orders_of_listed_versions(catalog, std::move(orders));
 }
 
 Result<> run(Catalog& catalog, const RemoveTable& remove) {
@@ -114,8 +46,7 @@ Result<> run(Catalog& catalog, const RemoveTable& remove) {
   }
   const auto table = catalog.tables.extract(remove.name);
   if (!table) return fail(Code::not_found, "unknown_table", "there is no table {}", remove.name);
-  note_former_key(catalog, remove.name, table.mapped().schema);
-  note_former_order(catalog, remove.name, table.mapped().schema);
+  note_former_table(catalog, remove.name, table.mapped().schema);
   catalog.table_jobs[remove.name] = {.table = {table.mapped().id, table.mapped().version + 1}, .drop = true};
   return {};
 }
@@ -134,6 +65,7 @@ Result<> run(Catalog& catalog, const ActivateService& activate) {
     return fail(Code::unavailable, "overtaken", "service {} may have been changed while this deploy ran",
                 activate.name);
   TH_TRY(check_keepers(catalog, activate.stored_on));
+  TH_TRY(check_columns_mark(catalog, activate.version.tables, *activate.checked));
   std::vector<ServiceVersion>& versions = catalog.services[activate.name].versions;
   catalog.ever_deployed = true;
   const std::uint32_t number = versions.empty() ? 1 : versions.back().number + 1;

@@ -9,12 +9,12 @@
 // What users can ask of the catalog.
 namespace th {
 
-// The same schema again is a success. One that only appends nullable columns or changes the retention alters the
-// table. Any other is Code::conflict. Column ids count from 1 in order.
+// The same schema again is a success. For the others, see catalog/columns.h. Column ids count from 1 in order.
 struct DefineTable {
   std::string name;
   Schema schema;
-  bool keeps_sources = false;  // For a new table. False in the entries of releases before 0.7.0.
+  bool keeps_sources = false;       // For a new table. False in the entries of releases before 0.7.0.
+  Since<3, std::uint64_t> checked;  // The readers_mark() under which the asker found that it breaks nothing.
 };
 struct RemoveTable {
   std::string name;
@@ -29,6 +29,7 @@ struct ActivateService {
   std::vector<NodeId> stored_on;                // Refused unless these are still the catalog's replicas.
   std::optional<ServiceVersion> rolls_back_to;  // Refused unless this version is still listed.
   bool only_a_repeat = false;                   // It has no version, and asks for the answer under its key.
+  Since<3, std::uint64_t> checked;  // Refused unless this is still the columns_mark() of the version's tables.
 };
 struct RemoveService {
   std::string name;
@@ -107,13 +108,14 @@ struct FinishUpgrade {};
 
 // The rest need kStagingLevel. See catalog/staging.h.
 
-// Opens an empty stage with the table's schema, in place of any other.
+// Opens an empty stage, in place of any other.
 struct BeginStage {
   std::string name;
   TableId table;              // Refused unless the table still has this id,
   std::uint64_t version = 0;  // and this version.
   std::string mirror;         // What the swap makes it a mirror of. Refused if it is the mirror of another source.
   std::uint64_t holder = 0;   // A repeat with the same opens no other.
+  Since<3, std::optional<Schema>> schema;  // Or else the table's.
 };
 struct RenewStage {
   std::string name;
@@ -123,6 +125,7 @@ struct RenewStage {
 struct SwapStage {
   std::string name;
   TableId stage;
+  std::uint64_t checked = 0;  // As in DefineTable, if the stage has a new schema.
 };
 // Succeeds also if the stage is no longer open. Then it may have been swapped in.
 struct AbandonStage {
@@ -174,11 +177,24 @@ struct AskPromotion {
 // In the primary.
 struct HandOver {};
 
+// These two need kColumnsLevel. A repeat of either succeeds. See catalog/columns.h.
+struct RenameColumn {
+  std::string name;  // Of the table.
+  std::string column;
+  std::string new_name;
+  std::uint64_t checked = 0;  // As in DefineTable.
+};
+struct DropColumn {
+  std::string name;
+  std::string column;
+  std::uint64_t checked = 0;
+};
+
 using CatalogChange =
     std::variant<DefineTable, RemoveTable, ActivateService, RemoveService, PutPrincipal, RemovePrincipal, AddToken,
                  RevokeToken, DrainNode, DeclareLost, BeginRestore, RestoreVersion, FinishRestore, AcceptTime,
                  SetArchive, FinishUpgrade, BeginStage, RenewStage, SwapStage, AbandonStage, SetMirror, ReopenTable,
-                 DisownForgotten, BeginStandby, AdvanceStandby, AskPromotion, HandOver>;
+                 DisownForgotten, BeginStandby, AdvanceStandby, AskPromotion, HandOver, RenameColumn, DropColumn>;
 
 // Who asks for a change. It is made only if the token still has the rights by which it was allowed.
 struct Author {

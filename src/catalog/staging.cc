@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/columns.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
 
@@ -103,8 +104,13 @@ Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed) {
   if (live.version != begin.version)
     return fail(Code::conflict, "table_altered", "table {} has been altered meanwhile; run this again", begin.name);
   if (!live.mirror->empty() && *live.mirror != begin.mirror) return is_mirror(begin.name, *live.mirror);
-  drop_stages_if(catalog, [&](const StagedTable& stage) { return stage.replaces == live.id; });
   StagedTable stage{live, live.id, live.version, begin.holder};
+  if (const std::optional<Schema>& wanted = *begin.schema) {
+    TH_TRY(validate(*wanted));
+    stage.table.schema = schema_of_stage(live, *wanted);
+    if (stage.table.schema != live.schema) ++stage.table.version;
+  }
+  drop_stages_if(catalog, [&](const StagedTable& other_stage) { return other_stage.replaces == live.id; });
   stage.table.id = new_stage_id(catalog, id_seed);
   stage.table.keeps_sources = true;
   stage.table.marks_plain_rows.set(catalog.level, true);
@@ -130,6 +136,12 @@ Result<> run(Catalog& catalog, const SwapStage& swap) {
   TableInfo& live = *TH_TRY(settled_table(catalog, swap.name, stage.replaces));
   if (catalog.table_jobs.contains(job_of(swap.stage))) return table_busy(swap.name);
   if (live.version != stage.replaces_version || catalog.is_closed_to_sources(stage.table)) return stage_gone(swap.name);
+  if (stage.table.version != live.version) {
+    TH_TRY(check_readers_mark(catalog, swap.name, swap.checked));
+    if (stage.table.schema.partition_by != live.schema.partition_by ||
+        row_order(stage.table.schema) != row_order(live.schema))
+      note_former_table(catalog, swap.name, live.schema);
+  }
   catalog.table_jobs[job_of_swap(swap.name)] = drop_of(live);
   live = stage.table;
   put_stage(catalog, swap.name, std::nullopt);

@@ -9,6 +9,7 @@
 #include "cli/export/where.h"
 #include "cli/load/file_options.h"
 #include "cli/load/progress.h"
+#include "rows/column/history.h"
 #include "sandbox/time_zones.h"
 
 namespace th {
@@ -73,7 +74,8 @@ Result<> run_export(const ExportOptions& options) {
   const FileFormat format = TH_TRY(format_of(options));
   Client client = TH_TRY(Client::open(options.client));
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
-  exports::Destination destination(options.destination, table.schema(), format);
+  const Schema schema = present_columns(table.schema());
+  exports::Destination destination(options.destination, schema, format);
   Condition condition = TH_TRY(condition_of(options, table.schema()));
   const auto partitions = static_cast<std::uint32_t>(TH_TRY(view_cluster(client, load::kPatience)).partitions);
   exports::Work work{table, std::move(condition), partitions, destination};

@@ -20,6 +20,10 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
                    "Follow it no more: forget its position, let others write, and drop its slot in PostgreSQL");
   command.add_flag("--copy-again", options->copy_again, "Copy the source beside TABLE, and then replace all its rows")
       ->excludes("--end");
+  command.add_option("--schema", options->schema, "With --copy-again: the table gets this schema in the same step")
+      ->type_name("FILE")
+      ->check(not_empty())
+      ->needs("--copy-again");
   command.add_option("--from", options->from, "The table there, if it has another name")
       ->type_name("[SCHEMA.]NAME")
       ->group("PostgreSQL");

@@ -20,6 +20,7 @@ struct LoadOptions {
   std::string table;
   std::vector<std::string> files;
   bool replace = false;
+  std::string schema;  // A path.
   bool propose = false;
   // For a Delta table.
   bool copy_again = false;
@@ -83,9 +84,17 @@ Result<> report(const std::string& table, const load::Sent& sent, std::chrono::d
   return {};
 }
 
+Result<load::RemoteTable> open_table(Client& client, const LoadOptions& options) {
+  if (!options.schema.empty() && !options.replace && !options.copy_again)
+    return fail(Code::bad_request, "usage", "--schema needs --replace; to alter a table, use `tallyhost table put`");
+  load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  TH_TRY(table.plan_schema(TH_TRY(load::read_schema_file(options.schema))));
+  return table;
+}
+
 Result<> run_delta(const LoadOptions& options, const std::string& root) {
   Client client = TH_TRY(Client::open(options.loading.client));
-  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  const load::RemoteTable table = TH_TRY(open_table(client, options));
   client.outlast_restarts();
   if (options.end) return end_delta_mirror(client, table, root);
   const auto start = std::chrono::steady_clock::now();
@@ -114,7 +123,7 @@ Result<> run_load(const LoadOptions& options) {
   // Its writer may just have made the file. But a replacement must not rest on what a failed export has left.
   loading.reading.takes_empty = loading.reading.file.last_line == "skip" && !options.replace;
   Client client = TH_TRY(Client::open(loading.client));
-  const load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
+  const load::RemoteTable table = TH_TRY(open_table(client, options));
   client.outlast_restarts();
 
   const auto start = std::chrono::steady_clock::now();
@@ -146,6 +155,9 @@ void add_load_command(CLI::App& app) {
   load::Loading& loading = options->loading;
   CLI::Option* replace =
       command.add_flag("--replace", options->replace, "The files' rows take the place of all the table's, in one step");
+  command.add_option("--schema", options->schema, "With --replace: the table gets this schema in the same step")
+      ->type_name("FILE")
+      ->check(not_empty());
   command
       .add_option("--on-conflict", loading.choices.on_conflict, "For a primary key that is stored with other values")
       ->check(CLI::IsMember({"reject", "skip", "replace", "update", "fill"}));

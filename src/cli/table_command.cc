@@ -13,6 +13,8 @@ struct TableOptions {
   ClientOptions client;
   std::string name;
   std::string file;
+  std::string column;
+  std::string new_name;
   std::optional<std::string> key;
   load::FileOptions reading;
   unsigned limit = 0;  // Zero unless it was given.
@@ -52,6 +54,24 @@ Result<> put(const TableOptions& options) {
   TH_TRY(request_change(options.client,
                         {"PUT", options.path(), {{"content-type", "application/json"}}, std::move(schema)}));
   fmt::print("Table {} is ready.\n", options.name);
+  return {};
+}
+
+Result<> change_column(const TableOptions& options, const char* step, const Json& body) {
+  return request_change(options.client,
+                        {"POST", options.path() + step, {{"content-type", "application/json"}}, body.dump()});
+}
+
+Result<> rename_column(const TableOptions& options) {
+  TH_TRY(change_column(options, "/rename-column", {{"column", options.column}, {"name", options.new_name}}));
+  fmt::print("Column {} of {} is now {}.\n", options.column, options.name, options.new_name);
+  return {};
+}
+
+Result<> drop_column(const TableOptions& options) {
+  TH_TRY(change_column(options, "/drop-column", {{"column", options.column}}));
+  fmt::print("Dropped column {0} of {1}. To take its values off every disk now, run: tallyhost table purge {1}\n",
+             options.column, options.name);
   return {};
 }
 
@@ -154,11 +174,15 @@ void add_table_command(CLI::App& app) {
   };
   add_action(command, "list", "List the tables", options, list);
   named("show", "Print a table's schema", show);
-  named("put", "Create a table, add nullable columns or set its retention", put)
+  named("put", "Create a table, add or widen columns, allow nulls, or set its indexes and retention", put)
       .add_option("SCHEMA", options->file, "A JSON file; - is standard input")
       ->required();
+  CLI::App& rename = named("rename-column", "Give a column another name", rename_column);
+  rename.add_option("OLD", options->column)->required();
+  rename.add_option("NEW", options->new_name)->required();
+  named("drop-column", "Erase a column and its values", drop_column).add_option("NAME", options->column)->required();
   named("drop", "Erase a table and its rows", drop).add_flag("--yes", options->yes, "Confirms it");
-  named("purge", "Take deleted rows, or a dropped table, off every disk now", purge);
+  named("purge", "Take deleted rows, dropped columns and dropped tables off every disk now", purge);
   CLI::App& read = named("rows", "Print the rows of one partition key, as NDJSON", rows);
   read.add_option("--key", options->key, "A value of the partition column")->required();
   read.add_option("--limit", options->limit, "The most rows; without it, more than 1000 is an error");

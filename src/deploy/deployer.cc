@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "base/log.h"
 #include "base/metrics.h"
+#include "catalog/columns.h"
 #include "catalog/commands.h"
 #include "deploy/guest_level.h"
 #include "deploy/manifest_check.h"
@@ -51,6 +52,7 @@ struct Deployer::Job {
   ChangeOrigin origin;
   std::uint64_t catalog_version = 0;  // When the job began.
   bool slow = false;
+  Since<3, std::uint64_t> checked;  // See ActivateService.
   std::optional<ServiceVersion> rolls_back_to;
   std::vector<NodeId> keepers;  // Those that were asked to store it.
   Done<ServiceVersion> done;
@@ -222,9 +224,13 @@ void Deployer::store(const JobPtr& job) {
   const Catalog& catalog = *cluster_.catalog();
   auto tables = job->restored ? job->restored->version.tables
                               : deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables,
-                                                       env_.limits.budget_ceiling);
+                                                       env_.limits.budget_ceiling,
+                                                       job->rolls_back_to ? &*job->rolls_back_to : nullptr);
   if (!tables) return finish(job, std::unexpected(std::move(tables).error()));
   job->version.tables = *std::move(tables);
+  if (!job->restored) note_seen_tables(catalog, job->version);
+  if (job->rolls_back_to) job->version.seen_tables = job->rolls_back_to->seen_tables;
+  job->checked.set(catalog.level, columns_mark(catalog, job->version.tables));
   job->storing_began = env_.loop.now();
   artifacts_.blobs().add(job->version.native, job->native);
   job->keepers = deploy::keepers(catalog);
@@ -287,7 +293,8 @@ void Deployer::switch_catalog(const JobPtr& job) {
                                  .unchanged_since = job->slow ? std::optional(job->catalog_version) : std::nullopt,
                                  .stored_on = job->keepers,
                                  .rolls_back_to = job->rolls_back_to,
-                                 .only_a_repeat = job->program == nullptr};
+                                 .only_a_repeat = job->program == nullptr,
+                                 .checked = job->checked};
   cluster_.change(
       activate,
       step<Unheard>(job,

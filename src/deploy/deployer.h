@@ -28,7 +28,7 @@ class Deployer {
   // Makes an earlier version live again, as a new version. The deployment has no wasm.
   void roll_back(Deployment deployment, std::uint32_t number, Done<ServiceVersion> done);
 
-  const Artifacts& artifacts() const { return artifacts_; }
+  Artifacts& artifacts() { return artifacts_; }
   deploy::Blobs& blobs() { return artifacts_.blobs(); }
 
  private:

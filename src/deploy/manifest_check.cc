@@ -1,10 +1,13 @@
 #include "deploy/manifest_check.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
 #include <set>
 
+#include "catalog/columns.h"
 #include "rows/column/scan_spec.h"
 
 namespace th::deploy {
@@ -60,6 +63,19 @@ std::unexpected<Error> mismatch(const std::string& table, const Error& cause) {
   return fail(Code::bad_request, cause.reason, "the service does not fit the table {}: {}", table, cause.detail);
 }
 
+Result<> check_uses(const abi::Manifest& manifest, const std::string& table, const Schema& schema) {
+  for (const abi::TableUse& use : manifest.tables) {
+    if (use.name != table) continue;
+    for (const abi::ColumnUse& column : use.columns) TH_TRY(check_column(schema, column));
+  }
+  for (const abi::Stage& stage : manifest.stages) {
+    for (const abi::Input& input : stage.inputs) {
+      if (input.table == table) std::ignore = TH_TRY(bind_scan({}, schema, input, {}));
+    }
+  }
+  return {};
+}
+
 // A manifest before version 3 does not say which inputs are Lookups. A Lookup began with its table's partition column,
 // and was searched by that of another input.
 std::ptrdiff_t iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage) {
@@ -90,29 +106,52 @@ Result<> check_iterable_inputs(const abi::Manifest& manifest, const abi::Stage& 
 
 Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, const Catalog& catalog,
                                                 const std::vector<std::string>& grantable_tables,
-                                                const abi::Budget& ceiling) {
+                                                const abi::Budget& ceiling, const ServiceVersion* earlier) {
+  const auto check_table = [&](const std::string& name) -> Result<> {
+    const TableInfo& table = *TH_TRY(table_named(catalog, name));
+    Schema scratch;
+    const Result<> fits =
+        check_uses(manifest, name, earlier != nullptr ? schema_seen_by(*earlier, name, table, scratch) : table.schema);
+    return fits ? fits : mismatch(name, fits.error());
+  };
   std::set<std::string> names;
   for (const abi::TableUse& use : manifest.tables) {
     if (std::ranges::none_of(grantable_tables, [&](const auto& name) { return name == "*" || name == use.name; })) {
       return fail(Code::forbidden, "table_not_granted", "the service reads the table {}, which you may not read",
                   use.name);
     }
-    const Schema& schema = TH_TRY(table_named(catalog, use.name))->schema;
-    for (const abi::ColumnUse& column : use.columns) {
-      if (const auto fits = check_column(schema, column); !fits) return mismatch(use.name, fits.error());
-    }
-    names.insert(use.name);
+    if (names.insert(use.name).second) TH_TRY(check_table(use.name));
   }
   for (const abi::Stage& stage : manifest.stages) {
     for (const abi::Input& input : stage.inputs) {
-      const TableInfo* table = TH_TRY(table_named(catalog, input.table));
-      if (const auto scan = bind_scan(table->id, table->schema, input, {}); !scan)
-        return mismatch(input.table, scan.error());
+      if (!names.contains(input.table)) TH_TRY(check_table(input.table));
     }
     TH_TRY(check_budget("stage " + stage.name, stage.budget, ceiling));
   }
   TH_TRY(check_routes(manifest.routes, ceiling));
   return std::vector<std::string>(names.begin(), names.end());
+}
+
+Result<> check_goes_on(const abi::Manifest& manifest, const ServiceVersion& version, const std::string& name,
+                       const TableInfo& now, const TableInfo& next) {
+  std::array<Schema, 2> scratch;
+  const Schema& before = schema_seen_by(version, name, now, scratch[0]);
+  const Schema& after = schema_seen_by(version, name, next, scratch[1]);
+  // One that is broken already must not stand in the way of the change that mends it.
+  if (!check_uses(manifest, name, before)) return {};
+  TH_TRY(check_uses(manifest, name, after));
+  const Column& key = *before.find(before.partition_by);
+  const Column& next_key = *after.find(after.partition_by);
+  if (key.name != next_key.name || key_type(key) != key_type(next_key))
+    return fail(Code::conflict, "schema_mismatch", "its keys are of '{}', as the table has it now", key.name);
+  const RowOrder order = row_order(before);
+  const auto takes_groups = [&](const abi::Stage& stage) {
+    return std::ranges::any_of(stage.inputs, [&](const auto& input) { return input.table == name && input.grouped; });
+  };
+  if (std::ranges::mismatch(order, row_order(after)).in1 != order.end() &&
+      std::ranges::any_of(manifest.stages, takes_groups))
+    return fail(Code::conflict, "schema_mismatch", "it takes a key's rows in the order ({})", fmt::join(order, ", "));
+  return {};
 }
 
 }  // namespace th::deploy

@@ -6,9 +6,14 @@ namespace th::deploy {
 
 // Checks that the principal may grant the manifest's tables ("*" stands for all), that they have the columns and the
 // partitioning that the service expects, and that no route asks for more than `ceiling`. Returns the tables' names.
+// A rollback means the columns that its `earlier` version did.
 Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, const Catalog& catalog,
                                                 const std::vector<std::string>& grantable_tables,
-                                                const abi::Budget& ceiling);
+                                                const abi::Budget& ceiling, const ServiceVersion* earlier = nullptr);
+
+// Refuses to give the table of that name the definition `next` if this live version could then not read it as it does.
+Result<> check_goes_on(const abi::Manifest& manifest, const ServiceVersion& version, const std::string& name,
+                       const TableInfo& now, const TableInfo& next);
 
 // Equal for partition columns whose equal values are the same key, and so lie in the same partition.
 abi::KeyType key_type(const Column& key);

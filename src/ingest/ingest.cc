@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/limits.h"
+#include "ingest/sources/feed_protocol.h"
 #include "ingest/write/stage_guard.h"
 
 namespace th {
@@ -237,6 +238,8 @@ void Ingest::check_marks(const JobPtr& job) {
   const WriteRequest& request = job->write.request();
   const Result<> allowed = [&]() -> Result<> {
     TH_TRY(check_sender(*job->catalog, request.sender));
+    if (request.sender.losses && request.sender.table_version.value_or(UINT64_MAX) < *job->table().schema.names_version)
+      return fail(Code::conflict, kTableAltered, "a column has just been given the name of another; run this again");
     if (request.kind != WriteKind::insert) return {};
     if (job->write.fills()) TH_TRY(check_staging_level(job->catalog->level));
     TH_TRY(check_writer(*job->catalog, request.table, job->table(), request.sender));
@@ -332,6 +335,12 @@ bool Ingest::read_as_noted(const JobPtr& job, const std::optional<KeyNote>& note
     finish(job, fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table"));
     return true;
   }
+  if (note->version < *job->table().schema.first_version) {
+    finish(job, fail(Code::key_reused, "earlier_table",
+                     "this key was used before table {} was replaced with a new schema; use a new key",
+                     job->write.request().table));
+    return true;
+  }
   if (note->version < job->table().version) job->noted = table_as_noted(job->table(), *note);
   parse(job);
   return true;
@@ -380,8 +389,16 @@ void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outco
                       return share || share.error().reason != kTableClosing;
                     }));
   }
+  const auto is_stored = [](const Result<Bytes>& one) { return decode_outcome(one).has_value(); };
+  const bool names_moved = !total && total.error().reason == kNamesMoved;
+  // Neither reading of its body would now suit all its partitions.
+  if (names_moved && job->noted && std::ranges::any_of(outcomes, is_stored)) {
+    return finish(job, fail(Code::conflict, kNamesMoved,
+                            "a column was given the name of another when this request had been stored in part; send "
+                            "its rows by the present names, under a new key"));
+  }
   // The first try did not reach these partitions, and they no longer take rows that are read as it was.
-  if (!total && total.error().reason == "newer_schema" && job->noted) {
+  if (!total && (total.error().reason == "newer_schema" || names_moved) && job->noted) {
     job->noted.reset();
     return parse(job);
   }

@@ -8,6 +8,7 @@
 #include "ingest/formats/cell_text.h"
 #include "ingest/ingest.h"
 #include "ingest/read/stored_rows.h"
+#include "rows/column/history.h"
 
 namespace th {
 namespace {
@@ -58,7 +59,7 @@ class FirstRows {
 
 Result<KeyRows> scan(const PartitionVersion& version, const ReadKey& request, LeaderHint leader) {
   TH_TRY(version.check_whole(request.table));
-  const Schema& schema = *TH_TRY(stored_schema(version, request.table));
+  const Schema schema = present_columns(*TH_TRY(stored_schema(version, request.table)));
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   ScanSpec spec{.table = request.table};
   std::vector<std::string> labels;

@@ -57,6 +57,8 @@ struct WriteRows {
   Since<2, SupersededRows> superseded;
   Since<3, TableId> first_generation;  // Of the table. Its deleted versions are kept under that id.
   Since<3, bool> counts_ties;          // See WriteOutcome::ties.
+  // Schema::names_version, by which the rows were read. After a later one, they may be in the wrong columns.
+  Since<3, std::uint64_t> names_version;
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -75,6 +77,7 @@ struct UpdateRows {
   Since<3, TableId> first_generation;
   Since<3, bool> counts_ties;
   Since<3, bool> fills;  // It sets only the columns that are null in the stored row, and never its version.
+  Since<3, std::uint64_t> names_version;
 };
 
 struct DeleteRows {
@@ -89,6 +92,7 @@ struct DeleteRows {
   Since<2, Turns> turns;           // As in WriteRows,
   Since<3, TableId> first_generation;  // and so are these.
   Since<3, std::uint64_t> catalog_version;
+  Since<3, std::uint64_t> names_version;
 };
 
 // An empty list of values of the partition column.
@@ -215,6 +219,7 @@ struct RaiseTableFloor {
 };
 
 inline constexpr const char* kTableClosing = "table_closing";  // The reason of that refusal.
+inline constexpr const char* kNamesMoved = "names_moved";      // See WriteRows::names_version.
 
 // Drops the rows whose order column is below `before`, unless the table has been altered since that was worked out.
 struct ExpireRows {

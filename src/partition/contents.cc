@@ -9,6 +9,7 @@
 #include "partition/taken_rows.h"
 #include "partition/turns.h"
 #include "rows/block/loose_name.h"
+#include "rows/column/history.h"
 #include "rows/column/scan_spec.h"
 
 namespace th {
@@ -47,9 +48,12 @@ Result<> check_version_by(const rows::Table& table, std::optional<ColumnId> know
 }
 
 // A node that does not know of the column `_fee` stores a field of that name in `fee`.
-Result<> check_names(const rows::Table& table, std::uint32_t known_columns) {
+Result<> check_names(const rows::Table& table, std::uint32_t known_columns, std::uint64_t names_version) {
+  if (known_columns > 0 && names_version < *table.shape().schema.names_version)
+    return fail(Code::unavailable, kNamesMoved, "a column of the table has just been given the name of another");
   const std::vector<Column>& columns = table.shape().schema.columns;
   for (std::size_t later = known_columns; known_columns > 0 && later < columns.size(); ++later) {
+    if (columns[later].is_hole()) continue;
     const std::string loose = loose_name(columns[later].name);
     if (std::ranges::any_of(std::span(columns).first(known_columns),
                             [&](const Column& known) { return loose_name(known.name) == loose; }))
@@ -223,7 +227,7 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
   const bool is_reserved = earlier && earlier->empty();
   if (earlier && !is_reserved) return *std::move(earlier);
   if (TH_TRY(is_below_floor(contents, write))) return below_floor();
-  if (const Result<> named = check_names(table->rows, write.known_columns); !named)
+  if (const Result<> named = check_names(table->rows, write.known_columns, *write.names_version); !named)
     return encode(Outcome(std::unexpected(named.error())));
   const std::int64_t place = contents.restored.place_of(index);
   const Outcome outcome = TH_TRY(change_once(contents, *table, write, place));
@@ -370,11 +374,11 @@ Outcome Contents::put_table(const PutTable& put) {
   TH_TRY(validate(put.schema));
   if (known == nullptr) {
     tables.add(put.table, UserTable{put.version, {home, shapes->get(put.table, put.schema)}});
-  } else if (rows::extends(put.schema, known->rows.shape().schema)) {
+  } else if (extends(put.schema, known->rows.shape().schema)) {
     known->version = put.version;
     known->rows.reshape(shapes->get(put.table, put.schema));
   } else {
-    return fail(Code::conflict, "schema_conflict", "a table can only gain nullable columns");
+    return fail(Code::conflict, "schema_conflict", "the stored rows cannot be read under that schema");
   }
   return {};
 }

@@ -48,6 +48,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   Result<const rows::TableVersion*> require(TableId table) const;
   // Code::unavailable while it has only a part of a follower's transaction. See Emptied::copying_feed.
   Result<> check_whole(TableId table) const;
+  // Null if the table's columns are as they began, which it mostly finds without a look at the table.
+  const rows::Shape* changed_shape(TableId table) const;
   // The version of each table's schema.
   std::map<TableId, std::uint64_t> table_versions() const;
   // If it has dropped `table`: the generation that swaps have put in its place. Otherwise none.

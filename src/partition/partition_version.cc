@@ -46,6 +46,12 @@ Result<> PartitionVersion::check_whole(TableId table) const {
               "finish, or end its source to use the rows that are there");
 }
 
+const rows::Shape* PartitionVersion::changed_shape(TableId table) const {
+  const TableGroup* const group = group_of(table);
+  const rows::TableVersion* const found = group != nullptr && group->has_changed_columns ? group->find(table) : nullptr;
+  return found != nullptr && found->layout->shape->last_change != 0 ? found->layout->shape.get() : nullptr;
+}
+
 std::uint64_t PartitionVersion::stored_rows() const {
   std::uint64_t total = 0;
   for (const auto& [id, table] : used_tables()) total += table.live_rows();

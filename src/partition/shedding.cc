@@ -1,4 +1,4 @@
-// Rewrites a partition's blocks without their dead rows, for a purge.
+// Rewrites a partition's blocks without their dead rows and dropped columns, for a purge.
 
 #include "partition/contents.h"
 #include "partition/partition.h"
@@ -11,12 +11,13 @@ namespace {
 using Blocks = std::vector<std::weak_ptr<const rows::Block>>;
 
 // Sealing leaves out the dead rows of a memory table.
-Blocks blocks_with_dead_rows(Contents& contents) {
+Blocks blocks_to_rewrite(Contents& contents) {
   Blocks blocks;
   contents.for_each_erasable_table([&blocks](rows::Table& table) {
     if (table.version().memory_dead) table.seal();
     for (const rows::Segment& segment : table.version().layout->segments) {
-      if (segment.dead) blocks.emplace_back(segment.block);
+      if (segment.dead || rows::has_dropped_values(segment.block->summary(), table.shape()))
+        blocks.emplace_back(segment.block);
     }
   });
   return blocks;
@@ -42,7 +43,7 @@ Fn<Result<bool>()> Partition::shed() {
     const std::lock_guard merging(merge_mutex_);
     std::unique_lock lock(mutex_);
     if (!left) {
-      left = blocks_with_dead_rows(*contents_);
+      left = blocks_to_rewrite(*contents_);
       publish();
     }
     std::optional<rows::MergePlan> plan;

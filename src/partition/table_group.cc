@@ -12,6 +12,7 @@ TableGroup::TableGroup(const Contents& contents, std::uint32_t number) {
     schema_versions.emplace_back(id, table.version);
     if (*table.first_generation) swapped_in.emplace_back(id, *table.first_generation);
     if (table.emptied->copying_feed != 0) half_copied.push_back(id);
+    has_changed_columns = has_changed_columns || table.rows.shape().last_change != 0;
     auto states = table.sources ? table.sources->feeds() : nullptr;
     lacks_feeds = lacks_feeds || (table.sources && !states);
     if (states && !states->empty()) feeds[id] = std::move(states);

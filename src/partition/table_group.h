@@ -23,6 +23,7 @@ struct TableGroup {
 
   absl::InlinedVector<std::pair<TableId, rows::TableVersion>, 1> used;
   std::vector<TableId> half_copied;
+  bool has_changed_columns = false;  // Some table has a last_change().
   std::vector<std::pair<TableId, std::shared_ptr<const rows::TableVersion>>> unused;
   absl::InlinedVector<std::pair<TableId, std::uint64_t>, 1> schema_versions;  // Of all its tables.
   std::map<TableId, std::shared_ptr<const FeedStates>> feeds;

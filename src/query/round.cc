@@ -1,6 +1,7 @@
 #include "query/round.h"
 
 #include "base/contains.h"
+#include "catalog/columns.h"
 #include "query/catalog/catalog_rows.h"
 #include "query/run/explain.h"
 #include "query/tables.h"
@@ -24,6 +25,7 @@ struct Asked {
   std::shared_ptr<const Catalog> catalog;
   Objects objects;
   std::vector<std::string> tables;
+  std::map<std::string, Schema> schemas;  // Of those.
   std::map<const Layout*, MemoryTable> memory;
 };
 
@@ -39,7 +41,9 @@ Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_p
       continue;
     }
     Table table = TH_TRY(find_stored_table(name, question.readable, *asked->catalog));
-    if (!contains(asked->tables, table.name)) asked->tables.push_back(std::move(table.name));
+    if (contains(asked->tables, table.name)) continue;
+    asked->schemas[table.name] = schema_for_queries(*asked->catalog, table.name);
+    asked->tables.push_back(std::move(table.name));
   }
   for (auto& [layout, table] : asked->memory)
     table = TH_TRY(catalog_table(*layout, describes ? nullptr : &asked->objects, work));
@@ -60,7 +64,9 @@ class Planning final : public Surroundings {
   Result<Table> find_table(const TableName& name) const override {
     const Layout* const layout = find_layout(name, asked_.question.readable, *asked_.catalog);
     if (layout != nullptr) return Table{layout->name, nullptr, &asked_.memory.at(layout)};
-    return find_stored_table(name, asked_.question.readable, *asked_.catalog);
+    Table table = TH_TRY(find_stored_table(name, asked_.question.readable, *asked_.catalog));
+    table.schema = &asked_.schemas.at(table.name);
+    return table;
   }
 
   const Objects& objects() const override { return asked_.objects; }
@@ -234,6 +240,7 @@ Result<Step> Round::advance(Progress progress, Work& work) {
   }
   const Digest hash = hash_of(round.plan().args);
   round.version_ = {.artifact = hash, .native = hash, .tables = progress.asked->tables};
+  note_seen_tables(*progress.asked->catalog, round.version_);
   round.program_ = find_program(hash, round.plan().args);
   if (!round.program_) return fail(Code::internal, "bad_plan", "the plan of a query is malformed");
   if (progress.size_bytes > kUnleasedBytes) {

@@ -5,6 +5,7 @@
 #include "api/backup_protocol.h"
 #include "base/codec.h"
 #include "cli/load/progress.h"
+#include "rows/column/history.h"
 
 namespace th::exports {
 namespace {
@@ -78,7 +79,8 @@ Result<> Copier::try_copy(PartitionId partition, Attempt& attempt) {
   return {};
 }
 
-Result<PageReply> read_page(Client& client, const load::RemoteTable& table, const PageRequest& request) {
+Result<PageReply> read_page(Client& client, const load::RemoteTable& table, PageRequest request) {
+  request.question.known_change.set(kColumnsLevel, last_change(table.schema()));
   const HttpResponse response = TH_TRY(client.send_retrying(
       table.post("pages", "application/octet-stream", seal_body(kPageSubject, encode(request))), load::kPatience));
   return decode<PageReply>(TH_TRY(unseal_body(kPageSubject, response.body)));

@@ -8,7 +8,7 @@
 
 namespace th::exports {
 
-Result<PageReply> read_page(Client& client, const load::RemoteTable& table, const PageRequest& request);
+Result<PageReply> read_page(Client& client, const load::RemoteTable& table, PageRequest request);
 
 // What the threads of one export share.
 struct Work {

@@ -92,7 +92,9 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
   // Debezium counts what a wall clock shows, and sends instants as text. Other connectors mean an instant by Connect's
   // own type. Old releases took every count for one, and the stored keys must still be found.
   const bool is_date = type.ends_with("Date");
-  const bool is_compared = contains(table.primary_key, column.id) || column.name == options.old_version;
+  const bool is_old_version = column.name == options.old_version ||
+                              std::ranges::count(*column.past, options.old_version, &FormerColumn::name) > 0;
+  const bool is_compared = contains(table.primary_key, column.id) || is_old_version;
   const bool is_instant = (!is_date && !of_envelope_ && !type.starts_with("io.debezium.")) ||
                           (options.old_feed && (!options.timezone || is_compared));
   if (!is_instant && !is_date && !options.timezone)

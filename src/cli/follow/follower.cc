@@ -14,6 +14,7 @@
 #include "cli/load/delta_mirror.h"
 #include "cli/load/named_files.h"
 #include "cli/printing.h"
+#include "ingest/sources/column_changes.h"
 #include "ingest/sources/source_protocol.h"
 
 namespace th::follow {
@@ -30,6 +31,13 @@ std::atomic<bool> stopping = false;
 bool may_pass(const Error& error) {
   return error.retryable() || error.reason == kBeingReplaced || error.reason == kStageGone ||
          error.reason == "unknown_table";
+}
+
+// Only then may a column be dropped under it. A follower of PostgreSQL asks for the table's columns alone.
+bool ignores_unknown_columns(const Options& options) {
+  const auto given = options.reading.file.read.find(kIgnoringOption);
+  return (options.place.starts_with("postgres") && options.place.contains("://")) ||
+         (given != options.reading.file.read.end() && given->second == "ignore");
 }
 
 }  // namespace
@@ -59,6 +67,8 @@ Result<Follower> Follower::open(const Options& options, std::string name) {
   client.outlast_restarts();
   Follower follower(options, std::move(client), std::move(table), std::move(name));
   follower.owes_copy_ = options.copy_again;
+  follower.new_schema_ = TH_TRY(load::read_schema_file(options.schema));
+  TH_TRY(follower.table_.plan_schema(follower.new_schema_));
   if (!options.rejects.empty()) {
     Descriptor file(::open(options.rejects.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
     if (!file) return system_failure("open", options.rejects, errno);
@@ -66,6 +76,12 @@ Result<Follower> Follower::open(const Options& options, std::string name) {
   }
   TH_TRY(follower.read_record());
   return follower;
+}
+
+Result<load::RemoteTable> Follower::open_table() {
+  load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
+  if (!successor_ || table.id() != successor_->table_.id()) TH_TRY(table.plan_schema(new_schema_));
+  return table;
 }
 
 Result<> Follower::read_record() {
@@ -136,7 +152,7 @@ Result<> Follower::fence_predecessors() {
     const bool is_own = now.mirror() == name_;
     if (!is_own || tries == kMostTries || (now.id() == table_.id() && !now.stage_id())) return taken;
     if (now.stage_id()) std::ignore = load::Replacement::begin(client_, now, name_);
-    table_ = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
+    table_ = TH_TRY(open_table());
     TH_TRY(read_record());
   }
 }
@@ -154,6 +170,8 @@ Result<> Follower::take_over() {
   const SourceRecord taken = record_.value_or(SourceRecord());
   SourceRecord wanted = taken;
   wanted.options = reading_;
+  wanted.options.erase(kIgnoringOption);
+  if (ignores_unknown_columns(*options_)) wanted.options[kIgnoringOption] = "ignore";
   if (options_->skip_lost) wanted.losses.set(table_.level(), table_.losses());
   is_closed_ = *wanted.losses != table_.losses();
   if (wanted == taken) return {};
@@ -227,7 +245,7 @@ Result<> Follower::swap(Follower stage) {
 void Follower::become_successor() { *this = std::move(*std::exchange(successor_, nullptr)); }
 
 Result<> Follower::read_table_again() {
-  load::RemoteTable now = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
+  load::RemoteTable now = TH_TRY(open_table());
   if (successor_ && now.id() == successor_->table_.id()) become_successor();
   if (now.id() != table_.id())
     return fail(Code::not_found, "table_gone", "table {} has been dropped or replaced", table_.name());
@@ -240,11 +258,10 @@ Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next, Transac
     state_ = std::move(next);
     return ChangesOutcome();
   }
+  TH_CHECK(batch.changes.empty() || table_.planned_schema().empty());
   state_.saves = saves_ + 1;
   if (step == TransactionStep::goes_on) state_.sent = next.sent;
-  FeedRequest request{{hash_of_source_name(name_), ticket_, state_},
-                      static_cast<std::uint32_t>(table_.schema().columns.size()),
-                      std::move(batch)};
+  FeedRequest request{{hash_of_source_name(name_), ticket_, state_}, table_.stored_columns(), std::move(batch)};
   request.transaction_step.set(table_.level(), step);
   Result<ChangesOutcome> outcome;
   while (!(outcome = table_.apply(client_, request))) {

@@ -89,6 +89,8 @@ class Follower {
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
   Result<> read_record();
   Result<> take_ticket();
+  // While a copy is owed, it has the schema of that.
+  Result<load::RemoteTable> open_table();
   Result<> read_table_again();
   void become_successor();
   Result<> check_not_ended_earlier();
@@ -105,6 +107,7 @@ class Follower {
   std::int64_t current_us_ = 0;  // As of the last request that succeeded.
   bool is_closed_ = false;
   bool owes_copy_ = false;
+  std::string new_schema_;  // For that copy.
   std::shared_ptr<const Descriptor> rejects_;
   std::optional<load::Replacement> stage_;  // If it is the follower of one.
   std::unique_ptr<Follower> successor_;     // That of the last stage whose swap may have happened.

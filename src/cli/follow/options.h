@@ -13,6 +13,7 @@ struct Options {
   load::Reading reading;
   bool end = false;
   bool copy_again = false;
+  std::string schema;  // A path. That copy gets the schema in it.
   // For PostgreSQL.
   std::string from;
   std::string publication;

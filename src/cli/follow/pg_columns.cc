@@ -17,7 +17,7 @@ PgColumns PgColumns::match(const Schema& schema, const PgLook& look, const PgNum
   std::vector<std::uint32_t> in_key;
   for (std::size_t position = 0; const Column& column : schema.columns) {
     std::optional<PgLook::Column>& theirs = matched.theirs[position++];
-    if (const auto number = earlier.find(column.id); !theirs && number != earlier.end()) {
+    if (const auto number = earlier.find(column.id); !theirs && !column.is_hole() && number != earlier.end()) {
       const auto renamed = std::ranges::find(look.columns, number->second, &PgLook::Column::number);
       if (renamed != look.columns.end()) theirs = *renamed;
     }

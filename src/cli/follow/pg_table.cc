@@ -63,12 +63,14 @@ Result<> check_log_has_values(const PgLook& look, const Schema& schema, const Pg
 }
 
 Result<> check_misspellings(const PgLook& look, const Schema& schema, const PgColumns& columns) {
-  const auto unfed = std::ranges::find_if(columns.theirs, [](const auto& theirs) { return !theirs; });
+  const auto unfed = std::ranges::find_if(schema.columns, [&](const Column& column) {
+    return !column.is_hole() && !columns.theirs[&column - schema.columns.data()];
+  });
   const auto unread = std::ranges::find_if(look.columns, [&](const auto& one) { return !columns.follows(one.number); });
-  if (unfed == columns.theirs.end() || unread == look.columns.end()) return {};
+  if (unfed == schema.columns.end() || unread == look.columns.end()) return {};
   return unfit(
       "{} has the column {} and lacks {}, which may be a misspelling. If it is not, give --unknown-columns=ignore",
-      look.name, unread->quoted, schema.columns[static_cast<std::size_t>(unfed - columns.theirs.begin())].name);
+      look.name, unread->quoted, unfed->name);
 }
 
 // The log has the old values of each partition's own identity.

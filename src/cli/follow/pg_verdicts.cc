@@ -53,6 +53,17 @@ Result<> check_columns_kept(const PgCatalogHash& before, const PgLook& now, cons
   return {};
 }
 
+// As if the columns that have been dropped here had never been followed. If one has changed there too, the hash
+// differs.
+PgCatalogHash without_holes(PgCatalogHash before, const PgLook& now, const Schema& schema) {
+  for (const Column& column : schema.columns) {
+    const auto number = column.is_hole() ? before.numbers.extract(column.id) : PgNumbers::node_type();
+    const auto theirs = std::ranges::find(now.columns, number ? number.mapped() : 0, &PgLook::Column::number);
+    if (theirs != now.columns.end()) before.columns_hash -= checksum(theirs->versions, theirs->number);
+  }
+  return before;
+}
+
 Result<> judge_new_part(const PgLook& now, const PgLook::Part& part) {
   if (part.was_attached || !part.unlogged.empty()) return needs_copy("{} has been attached to {}", part.name, now.name);
   if (has_later_file(part)) return needs_copy("{} has been truncated or written anew", part.name);
@@ -80,7 +91,8 @@ PgCatalogHash PgCatalogHash::of(const PgLook& look, const Schema& schema, const 
   return hash;
 }
 
-Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema) {
+Result<> judge_look(const PgCatalogHash& last, const PgLook& now, const Schema& schema) {
+  const PgCatalogHash before = without_holes(last, now, schema);
   if (now.table != before.table) return broken_off("the table there has been dropped, or dropped and made again");
   TH_TRY(check_columns_kept(before, now, schema));
   const KnownParts known(before, now);

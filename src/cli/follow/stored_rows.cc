@@ -2,6 +2,7 @@
 
 #include "cli/export/copier.h"
 #include "ingest/write/partition_key.h"
+#include "rows/column/scan_spec.h"
 
 namespace th::follow {
 namespace {
@@ -28,7 +29,8 @@ Result<bool> is_stored(Client& client, const load::RemoteTable& table, std::uint
                       .question = {static_cast<std::uint32_t>(schema.columns.size()), has_key(schema, key)}};
   while (true) {
     Result<PageReply> reply = exports::read_page(client, table, request);
-    if (!reply && reply.error().code == Code::expired) reply.error().code = Code::unavailable;
+    if (!reply && (reply.error().code == Code::expired || reply.error().reason == kColumnsChanged))
+      reply.error().code = Code::unavailable;
     const auto [pin, page] = TH_TRY(std::move(reply));
     if (!page.parts.empty() || !page.next) return !page.parts.empty();
     request.pin = pin;

@@ -7,11 +7,24 @@
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
+#include "catalog/columns.h"
+#include "cli/load/file_options.h"
+#include "cli/load/input.h"
 #include "cli/settling.h"
 #include "ingest/formats/schema_json.h"
 
 namespace th::load {
 namespace {
+
+template <class Answer>
+Result<Answer> decode_answer(const HttpResponse& response) {
+  const nlohmann::json text = nlohmann::json::parse(response.body)["encoded"];
+  Bytes encoded;
+  if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &encoded)) return not_from_a_node();
+  Result<Answer> answer = decode<Answer>(encoded);
+  if (!answer) return not_from_a_node();
+  return answer;
+}
 
 // Takes what half of a request may hold off the front.
 template <class T>
@@ -35,10 +48,15 @@ Result<> read_header(const HttpResponse& response, const char* name, Number& num
 }  // namespace
 
 Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
-  const HttpResponse response = TH_TRY(client.send_retrying({"GET", "/v1/tables/" + url_escape(name)}));
+  const HttpResponse response =
+      TH_TRY(client.send_retrying({"GET", "/v1/tables/" + url_escape(name), {{"tallyhost-encoded", "1"}}}));
   RemoteTable table;
   table.name_ = name;
-  table.schema_ = TH_TRY(parse_schema(response.body));
+  // Before release 0.9.0, no schema has more than its JSON shows.
+  const bool is_encoded = nlohmann::json::parse(response.body).contains("encoded");
+  table.schema_ = TH_TRY(is_encoded ? decode_answer<Schema>(response) : parse_schema(response.body));
+  TH_TRY(validate(table.schema_));
+  table.stored_columns_ = static_cast<std::uint32_t>(table.schema_.columns.size());
   TH_TRY(read_header(response, "tallyhost-table-id", table.id_.value));
   TH_TRY(read_header(response, "tallyhost-level", table.level_));
   TH_TRY(read_header(response, kLossesHeader, table.losses_));
@@ -61,12 +79,21 @@ Result<RemoteTable> RemoteTable::open_to_write(Client& client, const std::string
               table.level_, kLevel, this_release().name);
 }
 
+Result<> RemoteTable::plan_schema(const std::string& text) {
+  if (text.empty()) return {};
+  Schema next = schema_of_stage({.version = version(), .schema = schema_}, TH_TRY(parse_schema(text)));
+  if (next != std::exchange(schema_, next)) planned_ = text;
+  return {};
+}
+
 RemoteTable RemoteTable::stage(TableId id, const std::string& mirror) const {
   RemoteTable stage = *this;
   stage.id_ = id;
   stage.mirror_ = stage.writer_ = mirror;
   stage.is_closed_ = false;
   stage.stage_id_.reset();
+  stage.stored_columns_ = static_cast<std::uint32_t>(schema_.columns.size());
+  if (!std::exchange(stage.planned_, {}).empty()) stage.version_ = std::to_string(version() + 1);
   return stage;
 }
 
@@ -115,14 +142,8 @@ Result<> RemoteTable::reopen(Client& client) const { return client.change(reques
 
 template <class Answer>
 Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes request, Duration patience) const {
-  const HttpResponse response =
-      TH_TRY(client.send_retrying(post(path, "application/octet-stream", std::move(request)), patience));
-  const nlohmann::json text = nlohmann::json::parse(response.body)["encoded"];
-  Bytes encoded;
-  if (!text.is_string() || !absl::Base64Unescape(text.get<std::string>(), &encoded)) return not_from_a_node();
-  Result<Answer> answer = decode<Answer>(encoded);
-  if (!answer) return not_from_a_node();
-  return answer;
+  return decode_answer<Answer>(
+      TH_TRY(client.send_retrying(post(path, "application/octet-stream", std::move(request)), patience)));
 }
 
 Result<bool> RemoteTable::has_rows(Client& client) const {
@@ -159,8 +180,7 @@ Result<> RemoteTable::fence_feed(Client& client, SourceRecord& source) const {
   if (state.positions.empty()) return {};  // They are saved before any batch is stored.
   // Release 0.8.0 began an era with each copy, and a rescue may have left some partitions in a later one.
   const std::uint64_t era = state.era > 0 && losses_ != 0 ? absl::ToUnixMicros(absl::Now()) : state.era;
-  FeedRequest request{{hash_of_source_name(source.name), source.ticket, {.era = era}},
-                      static_cast<std::uint32_t>(schema_.columns.size())};
+  FeedRequest request{{hash_of_source_name(source.name), source.ticket, {.era = era}}, stored_columns_};
   request.copy_step.set(level_, CopyStep::end);
   const Result<ChangesOutcome> fenced = apply(client, request);
   // After a rescue, a partition may be ahead of the record. It then refuses the record's followers already.
@@ -270,6 +290,15 @@ Result<std::uint64_t> RemoteTable::sweep(Client& client, SweepSource request, st
     next = swept.next;
   }
   return rows;
+}
+
+Result<std::string> read_schema_file(const std::string& path) {
+  constexpr std::size_t kEnoughBytes = 1_MiB;  // parse_schema() refuses less.
+  if (path.empty()) return {};
+  const Result<Input> input = open_input(path, nullptr);
+  const Result<Bytes> text = input ? input->text->read(kEnoughBytes) : std::unexpected(input.error());
+  const Result<Schema> schema = text ? parse_schema(*text) : std::unexpected(text.error());
+  return schema ? text : explain(path, false, schema.error());
 }
 
 }  // namespace th::load

@@ -24,6 +24,10 @@ class RemoteTable {
   static Result<RemoteTable> open(Client& client, const std::string& name);
   // For a command that changes rows or sources. It refuses a cluster below kLevel.
   static Result<RemoteTable> open_to_write(Client& client, const std::string& name);
+  // From now on schema() is what a replacement with this schema, in JSON, will have. The table itself must then get no
+  // rows. An empty text changes nothing.
+  Result<> plan_schema(const std::string& text);
+  const std::string& planned_schema() const { return planned_; }
   // The stage with this id. It is open to its sources, and is written as that mirror, if one is named.
   RemoteTable stage(TableId id, const std::string& mirror) const;
   // From now on, its requests are those of that mirror's source.
@@ -34,6 +38,8 @@ class RemoteTable {
   const std::string& name() const { return name_; }
   TableId id() const { return id_; }
   const Schema& schema() const { return schema_; }
+  // What a FeedRequest to this table must name.
+  std::uint32_t stored_columns() const { return stored_columns_; }
   Level level() const { return level_; }
   bool may_have_gained_columns() const { return version_ != "1"; }
   // It rises by one with each change of the definition. Zero if the node has not told it.
@@ -96,6 +102,8 @@ class RemoteTable {
 
   std::string name_;
   Schema schema_;
+  std::uint32_t stored_columns_ = 0;
+  std::string planned_;  // Empty unless `schema_` differs from the table's.
   TableId id_;
   Level level_ = kFirstLevel;
   std::optional<std::string> version_;
@@ -105,5 +113,8 @@ class RemoteTable {
   std::string writer_;
   std::optional<TableId> stage_id_;
 };
+
+// The text of the file that --schema names, or nothing without one.
+Result<std::string> read_schema_file(const std::string& path);
 
 }  // namespace th::load

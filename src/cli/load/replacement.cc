@@ -61,8 +61,8 @@ struct Replacement::State {
 
 Result<Replacement> Replacement::begin(Client& client, const RemoteTable& table, const std::string& mirror) {
   Client own = TH_TRY(client.another());
-  const HttpResponse response = TH_TRY(
-      client.send_retrying(table.post("stages?mirror=" + url_escape(mirror), "application/json", {}), kPatience));
+  const HttpResponse response = TH_TRY(client.send_retrying(
+      table.post("stages?mirror=" + url_escape(mirror), "application/json", table.planned_schema()), kPatience));
   const nlohmann::json answer = nlohmann::json::parse(response.body);
   if (!answer.contains("stage") || !answer.contains("lease_ms")) return not_from_a_node();
   auto state =

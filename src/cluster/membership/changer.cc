@@ -21,6 +21,8 @@ constexpr Duration kLeastTimeToEnd = 1s;
 const std::string* table_of(const CatalogChange& change) {
   if (const auto* define = std::get_if<DefineTable>(&change)) return &define->name;
   if (const auto* remove = std::get_if<RemoveTable>(&change)) return &remove->name;
+  if (const auto* rename = std::get_if<RenameColumn>(&change)) return &rename->name;
+  if (const auto* drop = std::get_if<DropColumn>(&change)) return &drop->name;
   return nullptr;
 }
 

@@ -8,7 +8,7 @@
 namespace th {
 
 // Finds columns by the names in a file: exactly, or else regardless of case, spaces, hyphens and underscores if that
-// leaves only one.
+// leaves only one. A renamed column also has its former names, until another column takes them.
 class ColumnNames {
  public:
   explicit ColumnNames(const Schema& schema);
@@ -16,6 +16,8 @@ class ColumnNames {
   std::optional<std::size_t> find(std::string_view name) const;
   // Then find() gives nothing, though the table does not lack the column.
   bool fits_several(std::string_view name) const;
+  // Has the reason "unknown_column".
+  std::unexpected<Error> unknown(std::uint64_t line, std::string_view name) const;
 
  private:
   const Schema& schema_;
@@ -23,8 +25,6 @@ class ColumnNames {
   bool has_twins_ = false;
 };
 
-// Has the reason "unknown_column".
-std::unexpected<Error> unknown_column(std::uint64_t line, std::string_view name);
 std::unexpected<Error> several_columns(std::uint64_t line, std::string_view name);
 
 }  // namespace th

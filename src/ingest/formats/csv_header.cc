@@ -45,7 +45,7 @@ Candidate try_line(const Schema& schema, const ColumnNames& names, const ReadOpt
     } else if (!options.twins_are_unknown && names.fits_several(field.text)) {
       found.fault = several_columns(found.line, field.text);
     } else if (found.fault && !options.ignore_unknown_columns && !trimmed(field.text).empty()) {
-      found.fault = unknown_column(found.line, field.text);
+      found.fault = names.unknown(found.line, field.text);
     }
   }
   for (std::size_t at = 0; at < named.size(); ++at) {

@@ -19,7 +19,7 @@ Result<ReadRow> JsonRows::read(std::span<const JsonField> fields, std::string_vi
     if (!index && !options_.twins_are_unknown && names_.fits_several(field.name))
       return several_columns(field_line(), field.name);
     if (!index && options_.ignore_unknown_columns) continue;
-    if (!index) return unknown_column(field_line(), field.name);
+    if (!index) return names_.unknown(field_line(), field.name);
     const Column& column = schema_.columns[*index];
     if (std::exchange(named_[*index], 1) != 0)
       return at_place(field_line(), column.name, bad_value("the row names it twice"));

@@ -119,6 +119,7 @@ Result<Schema> parse_schema(std::string_view text) {
 std::string schema_to_json(const Schema& schema) {
   Json json;
   for (const Column& column : schema.columns) {
+    if (column.is_hole()) continue;
     Json& entry = json["columns"].emplace_back(Json{{"name", column.name}, {"type", spell_type(column)}});
     if (column.nullable) entry["nullable"] = true;
   }

@@ -38,7 +38,8 @@ bool has_label(const Schema& schema, std::span<const Value> row) {
 
 bool first_column_is_empty(const Schema& schema, std::span<const Value> row) {
   for (std::size_t at = 0; at < row.size(); ++at) {
-    if (schema.columns[at].name == kRowColumn || schema.columns[at].name == kDigestColumn) continue;
+    const Column& column = schema.columns[at];
+    if (column.is_hole() || column.name == kRowColumn || column.name == kDigestColumn) continue;
     return row[at] == Value() || row[at] == Value(std::string_view());
   }
   return false;

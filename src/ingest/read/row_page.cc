@@ -3,6 +3,7 @@
 #include <map>
 
 #include "rows/block/block_reader.h"
+#include "rows/column/scan_spec.h"
 
 namespace th {
 namespace {
@@ -42,6 +43,7 @@ class PageMaker {
     const rows::OnlyRows only = takes_all ? rows::OnlyRows() : selected;
     PackedRows part{takes_all ? segment.rows : static_cast<std::uint32_t>(selected.size())};
     for (std::uint32_t position = 0; position < columns_ && part.rows > 0; ++position) {
+      if (shape_.is_hole(position)) continue;
       if (part.rows == segment.rows && position < block.summary().columns) {
         part.columns.emplace_back(TH_TRY(reader.read_column(position)));
       } else {
@@ -61,6 +63,7 @@ class PageMaker {
     const std::vector<std::uint32_t> selected = test_.select(table_.memory_rows, table_.memory_dead, column);
     PackedRows part{static_cast<std::uint32_t>(selected.size())};
     for (std::uint32_t position = 0; position < columns_ && part.rows > 0; ++position) {
+      if (shape_.is_hole(position)) continue;
       const ColumnType type = shape_.type(position);
       rows::encode_column(rows::ColumnValues::of(column(position), table_.memory_rows, type).picked(selected), type,
                           part.columns.emplace_back());
@@ -135,6 +138,10 @@ Result<RowPage> read_row_page(const rows::TableVersion& table, const PageQuestio
   const rows::Shape& shape = *table.layout->shape;
   if (question.columns > shape.columns())
     return fail(Code::unavailable, "schema_behind", "a new column has not reached this partition yet");
+  if (*question.known_change > shape.last_change)
+    return fail(Code::unavailable, "schema_behind", "a change of a column has not reached this partition yet");
+  if (*question.known_change < shape.last_change)
+    return fail(Code::conflict, kColumnsChanged, "a column of the table has been changed meanwhile; run this again");
   PageMaker maker(table, question.columns, TH_TRY(RowTest::bind(question.condition, shape)));
   const std::vector<rows::Segment>& segments = table.layout->segments;
   for (PageCursor at = question.from; at.segment < segments.size();) {

@@ -24,9 +24,10 @@ struct PageCursor {
 };
 
 struct PageQuestion {
-  std::uint32_t columns = 0;  // The table's first ones.
+  std::uint32_t columns = 0;  // The table's first ones. Holes count here, and are left out of the page.
   Condition condition;
   PageCursor from;
+  Since<3, std::uint64_t> known_change;  // The last_change() of the asker's schema.
 };
 
 struct RowPage {

@@ -41,7 +41,9 @@ Result<const Schema*> stored_schema(const PartitionVersion& version, TableId tab
 Result<> visit_stored_rows(const PartitionVersion& version, const ScanSpec& spec, const abi::Values* keys,
                            absl::FunctionRef<bool(std::span<const Value>)> visit) {
   const Schema& schema = *TH_TRY(stored_schema(version, spec.table));
-  Scanner scanner(spec);
+  ScanSpec wide = spec;
+  wide.read_at_full_width(schema);
+  Scanner scanner(wide);
   TH_TRY(scanner.open(version, keys));
   std::vector<ColumnType> types;
   for (const ColumnId column : spec.columns) types.push_back(schema.find(column)->type);

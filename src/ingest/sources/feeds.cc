@@ -140,6 +140,8 @@ void Feeds::apply(TableId table, std::optional<std::uint64_t> version, const Sen
   if (catalog->is_closing(*name)) return done(table_closing(*name));
   if (version && *version < info->version)
     return done(fail(Code::conflict, kTableAltered, "the table has been altered"));
+  if (version && *version > info->version)
+    return done(fail(Code::unavailable, "newer_schema", "this node has yet to hear of a change of the table"));
   if (body.size() > kMostChangeBytes)
     return done(fail(Code::too_large, "body_bytes", "a batch of changes may have {} bytes", kMostChangeBytes));
   const std::size_t size_bytes = body.size() + kOverheadBytes;

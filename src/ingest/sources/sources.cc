@@ -31,7 +31,7 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   const std::vector<SoughtRow>& sought = *request.sweep.sought;
   std::vector<EqualRow> equal;
   for (const Column& column : schema.columns) {
-    if (!sought.empty() && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
+    if (!sought.empty() && !column.is_hole() && !contains(spec.columns, column.id)) spec.columns.push_back(column.id);
   }
   std::vector<std::size_t> positions;
   for (const ColumnId column : spec.columns) positions.push_back(position_of(schema, column));

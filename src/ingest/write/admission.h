@@ -9,8 +9,9 @@ namespace th {
 
 // What a request says of the command that sends it. That of any other client says nothing.
 struct Sender {
-  std::optional<std::uint64_t> losses;  // See kLossesHeader.
-  std::optional<std::uint64_t> writer;  // See kWriterHeader.
+  std::optional<std::uint64_t> losses;         // See kLossesHeader.
+  std::optional<std::uint64_t> writer;         // See kWriterHeader.
+  std::optional<std::uint64_t> table_version;  // By which it has checked its rows.
 };
 
 // For every request of a command. It needs level 3, and ends once nodes are declared lost.

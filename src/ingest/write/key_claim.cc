@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "rows/column/history.h"
 
 namespace th {
 
@@ -16,6 +17,7 @@ TableInfo table_as_noted(TableInfo table, const KeyNote& note) {
            note.columns <= table.schema.columns.size());
   table.version = note.version;
   table.schema.columns.resize(note.columns);
+  table.schema = as_of(std::move(table.schema), note.version);
   table.schema.version_by = note.version_by;
   return table;
 }

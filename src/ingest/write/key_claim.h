@@ -27,7 +27,7 @@ struct FormerShares {
 };
 
 // The table as a keyed write was first read by it. It is kept with the key, and a repeat is read in the same way. Its
-// rows then go to the partitions that remember them, whatever the table has gained since.
+// rows then go to the partitions that remember them, however the table has been altered since.
 struct KeyNote {
   TableId table;
   std::uint64_t version = 0;

@@ -220,6 +220,7 @@ PartitionCommand Write::complete(Command command) const {
   if (request_.kind != WriteKind::delete_key) {
     command.version_by = table_->schema.version_by;
     command.known_columns = known_columns();
+    command.names_version = table_->schema.names_version;
   }
   if constexpr (std::is_same_v<Command, DeleteRows>) {
     command.catalog_version.set(level_, catalog_version_);

@@ -33,7 +33,9 @@ Object::Attribute attribute_of(const Schema& schema, const Column& column) {
 
 void add_table(std::vector<Object>& all, Oid oid, const std::string& name, const Schema& schema) {
   Object& table = all.emplace_back(oid, kPublic, name);
-  for (const Column& column : schema.columns) table.columns.push_back(attribute_of(schema, column));
+  for (const Column& column : schema.columns) {
+    if (!column.is_hole()) table.columns.push_back(attribute_of(schema, column));
+  }
   auto add_index = [&, next = oid](const std::string& suffix, std::span<const ColumnId> key) mutable -> Object& {
     Object& index = all.emplace_back(Object{++next, kPublic, name + suffix, 'i', {}, oid, name});
     for (const ColumnId id : key) index.columns.push_back(attribute_of(schema, *schema.find(id)));

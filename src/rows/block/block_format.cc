@@ -42,6 +42,10 @@ bool plausible(const BlockSummary& summary, const Shape& shape) {
          summary.head_bytes + summary.filter_lines * key_filter::kLineBytes <= summary.size_bytes;
 }
 
+bool has_dropped_values(const BlockSummary& summary, const Shape& shape) {
+  return shape.last_change != 0 && *summary.holes < shape.holes(summary.columns);
+}
+
 Result<std::vector<Section>> parse_head(std::string_view head, const BlockSummary& summary) {
   if (checksum(head) != summary.head_sum || !head.starts_with(kMagic)) {
     return fail(Code::corrupt, "checksum", "its head is damaged");
@@ -62,6 +66,7 @@ BlockWriter::BlockWriter(const Shape& shape, std::uint32_t rows)
     : shape_(shape), summary_{.rows = rows, .columns = shape.columns(), .order = Range::all()} {
   TH_CHECK(rows > 0 && rows <= kMaxBlockRows);
   if (rows >= kLeastRowsForFilter) key_hashes_.resize(rows);
+  summary_.holes.set(kColumnsLevel, shape.holes(shape.columns()));
   body_.reserve(std::size_t{rows} * shape.columns() * 4);
 }
 

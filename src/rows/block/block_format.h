@@ -23,6 +23,7 @@ struct BlockSummary {
   Range order;                     // Of the order column; Range::all() without one.
   std::uint64_t text_bytes = 0;    // Of its strings before compression, or more.
   std::vector<Range> key_ranks;    // Of rank_of(), for each column of Shape::primary_key.
+  Since<3, std::uint32_t> holes;   // When it was made. It may hold values of the columns that were dropped later.
 };
 
 // Where one column is.
@@ -34,6 +35,8 @@ struct Section {
 
 // Whether the summary, which came from a disk or a peer, could be that of a block of this table.
 bool plausible(const BlockSummary& summary, const Shape& shape);
+// Whether the block was made before one of its columns was dropped.
+bool has_dropped_values(const BlockSummary& summary, const Shape& shape);
 // One section for each column, all inside the file.
 Result<std::vector<Section>> parse_head(std::string_view head, const BlockSummary& summary);
 

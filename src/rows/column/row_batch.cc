@@ -41,7 +41,9 @@ bool read_row(abi::Reader& reader, std::span<const Column> columns, std::uint32_
   for (std::size_t byte = 0; byte < nulls.size(); ++byte) {
     for (unsigned present = static_cast<std::uint8_t>(~nulls[byte]); present != 0; present &= present - 1) {
       const std::size_t at = byte * 8 + std::countr_zero(present);
-      if (at < columns.size() && !read_cell(reader, columns[at].type, most_text_bytes, cells[at])) return false;
+      if (at >= columns.size()) break;
+      if (!read_cell(reader, columns[at].type, most_text_bytes, cells[at])) return false;
+      if (columns[at].is_hole()) cells[at] = {};
     }
   }
   return reader.ok();

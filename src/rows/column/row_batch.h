@@ -57,9 +57,10 @@ class EncodedRows {
  public:
   static constexpr std::uint64_t kMostBytes = std::uint64_t{1} << 31;  // Rows are found by offsets of 32 bits.
 
-  // Columns that were added after the rows were encoded are null. Values are checked against their types, but any may
-  // be null. Rows of a later version of the schema are Code::unavailable, and malformed ones Code::bad_request. A slice
-  // has at most `slice_cells` cells, or one row. The schema and the bytes outlive the result.
+  // Columns that were added or dropped after the rows were encoded are null. Values are checked against their types,
+  // but any may be null. Rows of a later version of the schema are Code::unavailable, and malformed ones
+  // Code::bad_request. A slice has at most `slice_cells` cells, or one row. The schema and the bytes outlive the
+  // result.
   static Result<EncodedRows> open(const Schema& schema, std::string_view bytes, std::size_t slice_cells,
                                   std::uint32_t most_text_bytes = abi::kMaxStringBytes);
 

@@ -1,5 +1,7 @@
 #include "rows/column/scan_spec.h"
 
+#include "rows/column/history.h"
+
 namespace th {
 namespace {
 
@@ -11,8 +13,10 @@ std::unexpected<Error> mismatch(fmt::format_string<Args...> detail, Args&&... ar
 Result<const Column*> column_named(const Schema& schema, std::string_view name) {
   if (const Column* column = schema.find(name)) return column;
   std::string names;
-  for (const Column& column : schema.columns) names += (names.empty() ? "" : ", ") + column.name;
-  return mismatch("the service uses the column '{}', and the table has only {}", name, names);
+  for (const Column& column : schema.columns) {
+    if (!column.name.empty()) names += (names.empty() ? "" : ", ") + column.name;
+  }
+  return mismatch("the service uses the column '{}'{}, and the table has only {}", name, fate_of(schema, name), names);
 }
 
 std::size_t count_of(const abi::Values& values) {
@@ -20,6 +24,14 @@ std::size_t count_of(const abi::Values& values) {
 }
 
 }  // namespace
+
+void ScanSpec::read_at_full_width(const Schema& schema) {
+  std::vector<ColumnId> wide;
+  for (const Column& column : schema.columns) {
+    if (is_widened(column) && std::ranges::count(columns, column.id) > 0) wide.push_back(column.id);
+  }
+  widened.set(kColumnsLevel, std::move(wide));
+}
 
 Result<> check_column(const Schema& schema, const abi::ColumnUse& use) {
   const Column* column = TH_TRY(column_named(schema, use.name));
@@ -73,6 +85,7 @@ Result<ScanSpec> bind_scan(TableId table, const Schema& schema, const abi::Input
     TH_TRY(check_column(schema, use));
     spec.columns.push_back(schema.find(use.name)->id);
   }
+  spec.read_at_full_width(schema);
   TH_TRY(check_partition_columns(schema, input));
   for (const abi::Filter& filter : filters) {
     const Column* column = TH_TRY(column_named(schema, filter.column));

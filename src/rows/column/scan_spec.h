@@ -7,6 +7,8 @@
 namespace th {
 
 inline constexpr std::size_t kMaxFilters = 64;
+// The reason why a host refuses a plan that is older than a change of its columns.
+inline constexpr const char* kColumnsChanged = "columns_changed";
 
 struct BoundFilter {
   ColumnId column;
@@ -21,6 +23,16 @@ struct ScanSpec {
   std::vector<BoundFilter> filters;
   bool grouped = false;
   bool keys_ascend = false;
+  // A column that began as an int32 is given as one, unless it is listed here. So a copy of `columns` needs this too.
+  Since<3, std::vector<ColumnId>> widened;
+  Since<3, std::uint64_t> known_change;  // The last_change() that the plan has allowed for.
+
+  // Sets `widened`, so that its columns have the types of this schema.
+  void read_at_full_width(const Schema& schema);
+  // The same columns of the rows that pass other filters, in any order.
+  ScanSpec with_filters(std::vector<BoundFilter> others) const {
+    return {.table = table, .columns = columns, .filters = std::move(others), .widened = widened};
+  }
 };
 
 // Whether the table has this column in a form that the guest can read. The error names both sides.

@@ -11,7 +11,6 @@
 namespace th {
 namespace {
 
-constexpr std::size_t kMaxNameBytes = 128;
 constexpr std::uint8_t kMaxDecimalDigits = 18;
 constexpr std::int64_t kMaxRetentionS = 1'000'000'000'000;  // Still fits 64 bits as microseconds.
 
@@ -21,8 +20,8 @@ std::unexpected<Error> bad_schema(fmt::format_string<Args...> detail, Args&&... 
 }
 
 Result<> validate_column(const Column& column) {
-  if (column.name.empty() || column.name.size() > kMaxNameBytes) {
-    return bad_schema("a column's name must have 1 to {} bytes", kMaxNameBytes);
+  if ((column.name.empty() && !(column.is_hole() && column.nullable)) || column.name.size() > kMaxColumnNameBytes) {
+    return bad_schema("a column's name must have 1 to {} bytes", kMaxColumnNameBytes);
   }
   if (std::ranges::any_of(column.name, [](unsigned char byte) { return byte < ' ' || byte == 0x7f; })) {
     return bad_schema("a column's name must not hold control characters");
@@ -44,7 +43,8 @@ Result<> validate_columns(const Schema& schema) {
   std::set<ColumnId> ids;
   for (const Column& column : schema.columns) {
     TH_TRY(validate_column(column));
-    if (!names.insert(column.name).second) return bad_schema("two columns are named '{}'", column.name);
+    if (!column.is_hole() && !names.insert(column.name).second)
+      return bad_schema("two columns are named '{}'", column.name);
     if (!ids.insert(column.id).second) return bad_schema("two columns have the id {}", column.id);
   }
   return {};
@@ -124,7 +124,7 @@ Result<> validate_indexes(const Schema& schema) {
 
 const Column* Schema::find(std::string_view name) const {
   const auto found = std::ranges::find(columns, name, &Column::name);
-  return found == columns.end() ? nullptr : &*found;
+  return found == columns.end() || name.empty() ? nullptr : &*found;
 }
 
 const Column* Schema::find(ColumnId id) const {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/level.h"
 #include "base/result.h"
 #include "tallyhost/abi/messages.h"
 
@@ -14,10 +15,24 @@ namespace th {
 using abi::ColumnType;
 
 inline constexpr std::size_t kMaxColumns = 256;
+inline constexpr std::size_t kMaxColumnNameBytes = 128;
 // Each takes about half as much disk as its table.
 inline constexpr std::size_t kMaxIndexes = 8;
 // Of a string in a block. A user's table has none above abi::kMaxStringBytes, but a partition's own tables do.
 inline constexpr std::uint32_t kMaxCellBytes = 65536;
+
+// From here on, columns can be renamed, widened, given nulls and dropped. See rows/column/history.h.
+inline constexpr Level kColumnsLevel = 3;
+
+// What a column was before one of its changes.
+struct FormerColumn {
+  std::uint64_t until_version = 0;  // The last of its table that had it so.
+  std::string name;
+  ColumnType type = ColumnType::int64;
+  std::uint8_t precision = 0;
+  bool nullable = false;
+  bool operator==(const FormerColumn&) const = default;
+};
 
 struct Column {
   ColumnId id;  // From 1; never reused within a table.
@@ -26,6 +41,10 @@ struct Column {
   std::uint8_t precision = 0;  // Decimals only.
   std::uint8_t scale = 0;
   bool nullable = false;
+  Since<3, std::vector<FormerColumn>> past;  // Oldest first.
+
+  // What a drop leaves, so that the others keep their positions. It has no name, and is null in every row.
+  bool is_hole() const { return name.empty() && !past->empty(); }
   bool operator==(const Column&) const = default;
 };
 
@@ -37,6 +56,10 @@ struct Schema {
   std::int64_t retention_s = 0;   // Rows whose order column is older are dropped. Zero keeps them.
   ColumnId version_by;            // Or none. A replace or update applies only if it raises this column.
   std::vector<ColumnId> indexes;  // A filter on some values of one of these reads only their rows.
+  // Versions of the table, or zero: the last that gave a column a name by which another was known, and the first that
+  // a replacement with a new schema made.
+  Since<3, std::uint64_t> names_version;
+  Since<3, std::uint64_t> first_version;
 
   const Column* find(std::string_view name) const;
   const Column* find(ColumnId id) const;

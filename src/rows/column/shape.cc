@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/secret_hash.h"
+#include "rows/column/history.h"
 
 namespace th::rows {
 namespace {
@@ -16,6 +17,7 @@ std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, std
   shape->order = shape->position_of(schema.order_by);
   shape->version = shape->position_of(schema.version_by);
   for (const ColumnId id : schema.indexes) shape->indexed.push_back(shape->position_of(id).value_or(0));
+  shape->last_change = last_change(schema);
   if (relative != nullptr) shape->dictionaries = relative->dictionaries;
   shape->dictionaries.resize(std::max(shape->dictionaries.size(), schema.columns.size()));
   for (std::uint32_t position = 0; position < shape->columns(); ++position) {
@@ -30,6 +32,10 @@ std::shared_ptr<const Shape> make_shape(TableId table, const Schema& schema, std
 }
 
 }  // namespace
+
+std::uint32_t Shape::holes(std::uint32_t among) const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(std::span(schema.columns).first(among), &Column::is_hole));
+}
 
 std::optional<std::uint32_t> Shape::position_of(ColumnId id) const {
   const Column* column = schema.find(id);
@@ -56,14 +62,6 @@ std::shared_ptr<const Shape> Shapes::get(TableId table, const Schema& schema, st
   auto shape = make_shape(table, schema, most_text_bytes, newest.get());
   known_.emplace(table, shape);
   return shape;
-}
-
-bool extends(const Schema& newer, const Schema& older) {
-  const std::size_t kept = older.columns.size();
-  return newer.columns.size() >= kept && std::ranges::equal(std::span(newer.columns).first(kept), older.columns) &&
-         std::ranges::all_of(std::span(newer.columns).subspan(kept), &Column::nullable) &&
-         newer.partition_by == older.partition_by && newer.order_by == older.order_by &&
-         newer.primary_key == older.primary_key;
 }
 
 std::int64_t token_of(const Value& key) {

@@ -31,16 +31,20 @@ struct Shape {
   std::optional<std::uint32_t> version;
   std::vector<std::uint32_t> primary_key;  // Ascending.
   std::vector<std::uint32_t> indexed;
+  std::uint64_t last_change = 0;                                // As in rows/column/history.h.
   std::vector<std::shared_ptr<SharedDictionary>> dictionaries;  // Null but for strings.
   std::uint32_t memory_row_bytes = 0;                           // At most, in a MemoryTable, without its text.
   std::shared_ptr<UnusedVersion> unused = std::make_shared<UnusedVersion>();
 
   std::uint32_t columns() const { return static_cast<std::uint32_t>(schema.columns.size()); }
   ColumnType type(std::uint32_t position) const { return schema.columns[position].type; }
+  bool is_hole(std::uint32_t position) const { return last_change != 0 && schema.columns[position].is_hole(); }
+  // Among the first columns.
+  std::uint32_t holes(std::uint32_t among) const;
   std::optional<std::uint32_t> position_of(ColumnId id) const;
 };
 
-// A table never loses a column, so an unknown one is yet to come, and is Code::unavailable.
+// A dropped column leaves a hole, so an unknown one is yet to come, and is Code::unavailable.
 Result<std::uint32_t> position_of(const Shape& shape, ColumnId column);
 
 // Gives all of a node's partitions the same Shape for a table, so that a scan binds to it once. Safe from any thread.
@@ -54,9 +58,6 @@ class Shapes {
   std::mutex mutex_;
   std::multimap<TableId, std::weak_ptr<const Shape>> known_;
 };
-
-// Whether rows stored under `older` can be read under `newer`.
-bool extends(const Schema& newer, const Schema& older);
 
 // The hash of a primary key takes its columns in ascending position. Blocks store filters of it, so it is fixed for
 // ever.

@@ -2,6 +2,7 @@
 
 #include "partial/lexicon.h"
 #include "rows/column/kernels.h"
+#include "rows/column/narrowing.h"
 
 namespace th::rows {
 namespace {
@@ -61,12 +62,13 @@ void find_texts(const RowList& list, std::span<const RowList::Entry> entries, st
 
 std::uint32_t ChunkWriter::Output::first_value() const { return lent.are_wide() ? texts + kWideCodesAt : values; }
 
-ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions) {
+ChunkWriter::ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions, const ScanSpec& input) {
   outputs_.reserve(positions.size());
   for (const std::uint32_t position : positions) {
     const Column& column = shape.schema.columns[position];
-    const std::uint8_t width = width_of(column.type);
-    outputs_.push_back({column.type, width, column.nullable, shape.dictionaries[position].get()});
+    const ColumnType type = type_for(input, column);
+    const Column* const narrowed = is_narrowed(column, type) ? &column : nullptr;
+    outputs_.push_back({type, width_of(type), column.nullable, shape.dictionaries[position].get(), narrowed});
   }
 }
 
@@ -104,6 +106,7 @@ Result<> ChunkWriter::begin(std::span<std::byte> buffer) {
   if (buffer.size() != buffer_.size()) lay_out(std::min(buffer.size(), kMostBufferBytes));
   buffer_ = buffer;
   rows_ = 0;
+  too_wide_ = nullptr;
   for (Output& output : outputs_) output.codes = 0;
   if (capacity_rows_ > 0) return {};
   return fail(Code::bad_request, "small_buffer", "a buffer of {} bytes cannot take a row of the input", buffer.size());
@@ -146,7 +149,12 @@ void ChunkWriter::append(std::span<const ColumnView* const> views, const Piece& 
   for (std::size_t column = 0; column < outputs_.size(); ++column) {
     const Output& output = outputs_[column];
     const std::uint8_t width = output.lent.are_wide() ? kWideCodeBytes : output.width;
-    copy(views[column]->values, width, &buffer_[output.first_value() + std::size_t{rows_} * width]);
+    std::byte* const out = &buffer_[output.first_value() + std::size_t{rows_} * width];
+    if (output.narrowed == nullptr) {
+      copy(views[column]->values, width, out);
+    } else if (!copy_narrowed(views[column]->values, piece.run, piece.mask, out)) {
+      too_wide_ = output.narrowed;
+    }
     if (output.nullable) copy(views[column]->nulls, 1, &buffer_[output.nulls + rows_]);
   }
   rows_ += piece.selected;
@@ -227,6 +235,10 @@ void ChunkWriter::gather_numbers(const RowList& list, std::span<const RowList::E
   if (output.width == 4) copy(array_at<std::int32_t>(buffer_, output.values), &ColumnView::values);
   if (output.width == 1) copy(array_at<std::uint8_t>(buffer_, output.values), &ColumnView::values);
   if (output.nullable) copy(array_at<std::uint8_t>(buffer_, output.nulls), &ColumnView::nulls);
+  const auto fits = [&](RowList::Entry entry) {
+    return std::in_range<std::int32_t>(list.view(entry, column).values[entry.row]);
+  };
+  if (output.narrowed != nullptr && !std::ranges::all_of(entries, fits)) too_wide_ = output.narrowed;
 }
 
 // The dictionary also has the strings of deleted rows and of other scans, so the chunk numbers its own anew.
@@ -262,7 +274,8 @@ void ChunkWriter::write_shared_texts(Output& output) {
   for (std::uint16_t& code : codes) code = renumbered[static_cast<std::uint8_t>(code)];
 }
 
-std::uint32_t ChunkWriter::finish() {
+Result<std::uint32_t> ChunkWriter::finish() {
+  if (too_wide_ != nullptr) return too_wide(*too_wide_);
   if (rows_ == 0) return 0;
   auto* headers = array_at<abi::ChunkColumn>(buffer_, 0);
   for (Output& output : outputs_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/lent_texts.h"
+#include "rows/column/scan_spec.h"
 #include "rows/scan/row_list.h"
 
 namespace th::rows {
@@ -12,7 +13,7 @@ namespace th::rows {
 class ChunkWriter {
  public:
   // The shape outlives the writer.
-  ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions);
+  ChunkWriter(const Shape& shape, std::span<const std::uint32_t> positions, const ScanSpec& input);
 
   // Fails if the buffer cannot take a row.
   Result<> begin(std::span<std::byte> buffer);
@@ -31,8 +32,8 @@ class ChunkWriter {
   // Takes as many rows as fit from the list, and at least one. It is quicker if a string may have several codes.
   void gather(RowList& list, Texts texts);
 
-  // Returns the number of rows.
-  std::uint32_t finish();
+  // Returns the number of rows. Fails if a narrowed column has had a value that does not fit.
+  Result<std::uint32_t> finish();
 
  private:
   struct Output {
@@ -42,6 +43,7 @@ class ChunkWriter {
     std::uint8_t width = 0;
     bool nullable = false;
     const SharedDictionary* dictionary = nullptr;
+    const Column* narrowed = nullptr;
     std::uint32_t values = 0;  // Offsets in the buffer, like the next two.
     std::uint32_t nulls = 0;
     std::uint32_t texts = 0;  // Room for the strings and their bounds.
@@ -60,6 +62,7 @@ class ChunkWriter {
   std::uint32_t capacity_rows_ = 0;
   std::uint32_t text_room_bytes_ = 0;
   std::uint32_t rows_ = 0;
+  const Column* too_wide_ = nullptr;
   std::uint32_t tried_rows_ = UINT32_MAX;  // A few more than had room for their strings in the last gather().
   // Scratch space of gather_texts().
   Numbering<std::string_view> distinct_;

@@ -43,7 +43,7 @@ TableScan::TableScan(const ScanSpec& spec, const std::shared_ptr<const Shape>& s
       key_order_(spec.keys_ascend ? RowList::KeyOrder::ascending : RowList::KeyOrder::any),
       most_grouped_rows_(most_grouped_rows),
       selector_(shape, columns_.positions, spec.filters),
-      writer_(*shape, std::span(columns_.positions).first(spec.columns.size())) {}
+      writer_(*shape, std::span(columns_.positions).first(spec.columns.size()), spec) {}
 
 Result<> TableScan::open(const TableVersion& version, const abi::Values* keys, Range within) {
   if (keys != nullptr) TH_TRY(check_values(shape_->schema.columns[shape_->partition], *keys));

@@ -14,7 +14,7 @@ namespace th::rows {
 // or when a string column has too many distinct values for shared codes and cannot be lent.
 class TableScan {
  public:
-  // A table never loses a column, so an unknown one is yet to come, and is Code::unavailable.
+  // A dropped column leaves a hole, so an unknown one is yet to come, and is Code::unavailable.
   static Result<std::unique_ptr<TableScan>> bind(const ScanSpec& spec, const std::shared_ptr<const Shape>& shape,
                                                  std::uint64_t most_grouped_rows);
 

@@ -286,6 +286,7 @@ BlockSearch& RowReader::open(std::uint32_t segment) {
 }
 
 Result<Value> RowReader::cell(Place place, std::uint32_t position) {
+  if (version_.layout->shape->is_hole(position)) return Value();  // Only some replicas may have rewritten the block.
   const ColumnType type = version_.layout->shape->type(position);
   if (place.segment == Place::kMemory) return version_.memory->column(position).value_at(place.row, type);
   return open(place.segment).cell(place.row, position, type);

@@ -277,6 +277,11 @@ std::uint64_t Table::mark_dead(std::vector<Place> places) {
 void Table::reshape(std::shared_ptr<const Shape> shape) {
   if (unused_) return void(unused_ = unused_version(shape));
   seal();
+  // What was made of its rows has the columns' former types, so its makers must start anew.
+  if (shape->last_change != this->shape().last_change) {
+    state_->version.journal = std::make_shared<Journal>();
+    state_->version.position = 0;
+  }
   state_->version.layout = std::make_shared<const Layout>(std::move(shape), state_->version.layout->segments);
   if (auto& keys = state_->version.keys) keys = std::make_shared<TableKeys>(home_, state_->version.layout, keys.get());
 }

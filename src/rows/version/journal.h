@@ -30,8 +30,9 @@ struct Change {
 
 // Every way in which rows enter or leave one table of one replica, for those who keep something that was made of them.
 // A table's *position* counts these changes, and a TableVersion has the position that its rows reflect. A table that
-// is restored or opened again has a new journal. It holds only what some reader has yet to take, and turns the oldest
-// changes into unlisted ones when a reader lags. One thread writes, and readers are safe from any.
+// is restored or opened again has a new journal, as has one whose columns have changed. It holds only what some reader
+// has yet to take, and turns the oldest changes into unlisted ones when a reader lags. One thread writes, and readers
+// are safe from any.
 class Journal {
  public:
   class Reader {

@@ -61,6 +61,13 @@ Result<std::vector<BlockImage>> write_blocks(const MergePlan& plan, std::vector<
   std::vector<BlockWriter> writers;
   for (const Rows share : shares) writers.emplace_back(shape, static_cast<std::uint32_t>(share.size()));
   for (std::uint32_t position = 0; position < shape.columns(); ++position) {
+    if (shape.is_hole(position)) {
+      for (std::size_t block = 0; block < shares.size(); ++block) {
+        const auto count = static_cast<std::uint32_t>(shares[block].size());
+        writers[block].add(ColumnValues::of(null_column(), count, shape.type(position)));
+      }
+      continue;
+    }
     const ColumnValues column = position == shape.order ? std::exchange(order, {}) : TH_TRY(read(position));
     for (std::size_t block = 0; block < shares.size(); ++block) writers[block].add(column.picked(shares[block]));
   }

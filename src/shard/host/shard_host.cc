@@ -7,6 +7,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/host/changed_columns.h"
 #include "shard/host/peers_of_0_8.h"
 #include "shard/run/find_program.h"
 #include "shard/run/stage_run.h"
@@ -26,12 +27,12 @@ std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, Gro
   return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
 }
 
-Result<> check_whole(const Job& job, std::span<const OrderRun::Shard> shards) {
+Result<> check_whole(const Job& job, const Program& program, std::span<const OrderRun::Shard> shards) {
   for (const OrderRun::Shard& shard : shards) {
     for (const ScanSpec& input : job.inputs) TH_TRY(shard.version->check_whole(input.table));
     for (const Job::Reference& labels : job.references) TH_TRY(shard.version->check_whole(labels.input.table));
   }
-  return {};
+  return check_changed_columns(job, program, shards);
 }
 
 HostWaits waits_of(const OrderRun::Outcome& outcome, Duration fence, Duration since_fence) {
@@ -180,7 +181,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     }
   }
   if (shards.empty()) return reply(accepted.coordinator, std::move(report));
-  if (const Result<> whole = check_whole(accepted.job, shards); !whole) {
+  if (const Result<> whole = check_whole(accepted.job, *program, shards); !whole) {
     report.partial = std::unexpected(whole.error());
     return reply(accepted.coordinator, std::move(report));
   }

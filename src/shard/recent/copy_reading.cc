@@ -32,7 +32,7 @@ CopyReading::CopyReading(Env& env, const OrderRun::Setup& setup, const sums::Sub
       shape_(moment_.members()[0].table->layout->shape),
       sizes_(env.limits),
       now_(env.loop.now()),
-      input_{setup.job.inputs[0].table, setup.job.inputs[0].columns, subject.filters},
+      input_(setup.job.inputs[0].with_filters(subject.filters)),
       summed_input_(input_),
       allowed_rows_(view.copy->size_bytes() < env.limits.partial_cache_bytes / 2 ? sizes_.layer / 2 + 1 : 0) {
   choose_axis();

@@ -69,7 +69,8 @@ Sheet::Shared Sheet::of_moment(const timeline::Moment& moment, Range orders, std
   std::span members = moment.members();
   const auto& shape = members[0].table->layout->shape;
   const auto lacks_one = [&](const timeline::Moment::Member& it) {
-    return it.table->layout->shape->columns() <= columns.back();
+    const rows::Shape& own = *it.table->layout->shape;
+    return own.columns() <= columns.back() || own.last_change != shape->last_change;
   };
   if (std::ranges::any_of(members, lacks_one)) return nullptr;
   const auto open_next = [&](rows::RowSelector& selector) {

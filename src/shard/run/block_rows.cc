@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/codec.h"
+#include "rows/column/narrowing.h"
 #include "rows/column/predicate.h"
 
 namespace th {
@@ -61,21 +62,23 @@ std::vector<std::uint32_t> BlockRows::list(std::span<const std::uint64_t> mask) 
   return listed;
 }
 
-Result<> Portions::open(BlockRows& block, std::span<const ColumnId> columns) {
+Result<> Portions::open(BlockRows& block, const ScanSpec& input) {
   std::size_t rows = 0;
   for (const Portion portion : portions_) rows += portion.size();
   const std::size_t chunk_rows = std::min<std::size_t>(rows + rest_.size(), abi::kChunkRows);
-  for (const ColumnId id : columns) {
+  for (const ColumnId id : input.columns) {
     const rows::ColumnView* view = TH_TRY(block.column(id));
     if (rows > block.rows() / kRowsOfALine && rows / portions_.size() < block.rows() / kRowsOfAStride)
       view->values.prefetch({0, block.rows()});
     const std::uint32_t position = block.shape().position_of(id).value_or(0);
-    Output& output = outputs_.emplace_back(view, block.shape().type(position));
+    const Column& column = block.shape().schema.columns[position];
+    Output& output = outputs_.emplace_back(view, rows::type_for(input, column));
     output.values = rows::Buffer::to_overwrite(chunk_rows * sizeof(std::int64_t));
     if (view->has_nulls()) output.nulls = rows::Buffer::to_overwrite(chunk_rows);
     CellColumn& cells = output.cells = {output.values.data(), reinterpret_cast<std::uint8_t*>(output.nulls.data())};
     if (output.type == ColumnType::boolean) output.width = 1;
     if (output.type == ColumnType::int32) output.width = 4;
+    if (rows::is_narrowed(column, output.type)) output.narrowed = &column;
     if (output.type != ColumnType::string) continue;
     const rows::SharedDictionary& shared = *block.shape().dictionaries[position];
     cells.codes = view->own_codes ? view->fixed_codes : block.shared_codes(id);
@@ -100,7 +103,13 @@ Result<std::uint32_t> Portions::next_columns(std::uint32_t /*input*/, std::span<
   };
   for (std::size_t at = 0; at < outputs_.size(); ++at) {
     Output& output = outputs_[at];
-    copy(output.view->values, output.width, output.values);
+    if (output.narrowed == nullptr) {
+      copy(output.view->values, output.width, output.values);
+    } else if (listed.empty()
+                   ? !rows::copy_narrowed(output.view->values, rest_.first(rows), nullptr, output.values.data())
+                   : !rows::copy_narrowed(output.view->values, listed.first(rows), output.values.data())) {
+      return rows::too_wide(*output.narrowed);
+    }
     if (output.view->has_nulls()) copy(output.view->nulls, 1, output.nulls);
     finish(output, rows);
     columns[at] = output.cells;

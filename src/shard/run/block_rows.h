@@ -48,7 +48,7 @@ class Portions final : public ColumnSource {
       : portions_(portions), ended_(ended) {}
   // All of a block's rows, as one.
   Portions(std::uint32_t rows, absl::FunctionRef<Result<>(std::uint32_t rows)> ended) : ended_(ended), rest_{0, rows} {}
-  Result<> open(BlockRows& block, std::span<const ColumnId> columns);
+  Result<> open(BlockRows& block, const ScanSpec& input);
 
   Result<bool> next_partition() override { return !std::exchange(opened_, true); }
   Result<std::uint32_t> next_columns(std::uint32_t input, std::span<CellColumn> columns) override;
@@ -58,6 +58,7 @@ class Portions final : public ColumnSource {
     const rows::ColumnView* view;
     ColumnType type;
     std::uint8_t width = 8;  // Of what is copied.
+    const Column* narrowed = nullptr;
     CellColumn cells;
     rows::Buffer values;
     rows::Buffer nulls;

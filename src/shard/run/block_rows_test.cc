@@ -54,7 +54,7 @@ TEST(BlockRows, PortionsHaveTheCellsOfTheirRows) {
       return Result<>();
     };
     Portions source(portions, check);
-    ASSERT_TRUE(source.open(block, std::array{ColumnId(2), ColumnId(5), ColumnId(6), ColumnId(7)}));
+    ASSERT_TRUE(source.open(block, {.columns = {ColumnId(2), ColumnId(5), ColumnId(6), ColumnId(7)}}));
     std::array<CellColumn, 4> cells;
     while (const std::uint32_t count = source.next_columns(0, cells).value()) {
       const auto& [ids, texts, grades, weights] = cells;

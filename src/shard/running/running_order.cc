@@ -70,7 +70,7 @@ bool RunningOrder::find_windows() {
     if (!subject) return false;
     family_ += encode(subject->key);
     std::ranges::copy(subject->filters, std::back_inserter(all.filters));
-    windows_.push_back({{all.table, all.columns, std::move(subject->filters)}, subject->window});
+    windows_.push_back({all.with_filters(std::move(subject->filters)), subject->window});
   }
   scope_ = timelines_.reach(asked_, timeline::positions_of(all, shape));
   return true;

@@ -148,7 +148,7 @@ class FunctionPass final : EmitSink {
     };
     Portions source(portions, end_step);
     const Job& job = recipe.job();
-    TH_TRY(source.open(block_, job.inputs[0].columns));
+    TH_TRY(source.open(block_, job.inputs[0]));
     const Allowance allowance = recipe.allowance(limits_, block_.rows());
     TH_TRY(recipe.family->program->run_shaped(job.stage, job.args, source, *this, allowance));
     TH_ENSURE(step_ == made_.steps.end(), "the function took all the steps of a block");

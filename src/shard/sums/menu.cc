@@ -76,7 +76,7 @@ MenuItem item_for(const Job& job, const Subject& subject) {
                   .flow = job.flow,
                   .stage = job.stage,
                   .args = job.args,
-                  .inputs = {{job.inputs[0].table, job.inputs[0].columns, subject.filters}},
+                  .inputs = {job.inputs[0].with_filters(subject.filters)},
                   .budget = job.budget,
                   .ranks = job.ranks,
                   .partitions = job.partitions}};

@@ -85,7 +85,7 @@ PlacedEdges::~PlacedEdges() {
 Result<std::optional<PlacedEdges::Group>> PlacedEdges::place(const rows::TableVersion& table, const rows::Block& block,
                                                              std::uint32_t group) {
   const Job& job = setup_.job;
-  const ScanSpec all_rows{job.inputs[0].table, job.inputs[0].columns};
+  const ScanSpec all_rows = job.inputs[0].with_filters({});
   const rows::Run rows = rows::rows_of_group(block, group);
   Edges edges(all_rows, misses_);
   TH_TRY(edges.enter(table));

@@ -37,7 +37,7 @@ class PlacedPass final : EmitSink {
     const Recipe& any = bands_.back().family->recipe;
     const auto nothing = [](std::uint32_t /*rows*/) { return Result<>(); };
     Portions source(block_.rows(), nothing);
-    TH_TRY(source.open(block_, any.job().inputs[0].columns));
+    TH_TRY(source.open(block_, any.job().inputs[0]));
     const Allowance allowance = any.allowance(limits_, block_.rows());
     TH_TRY(any.family->program->run_shaped(any.job().stage, any.job().args, source, *this, allowance));
     return chunk_.end == block_.rows() ? Result<>() : not_by_row();

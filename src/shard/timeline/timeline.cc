@@ -39,7 +39,9 @@ std::shared_ptr<const Moment> Timeline::catch_up(Members members, std::span<cons
     newest[at] = members[at];
   }
   if (!columns.empty() && !log_.keeps(columns)) {
-    const auto width = [](const Moment::Member& member) { return member.table->layout->shape->columns(); };
+    const auto width = [](const Moment::Member& member) {
+      return std::pair(member.table->layout->shape->columns(), member.table->layout->shape->last_change);
+    };
     log_.widen(*std::ranges::max(newest.empty() ? held : Members(newest), {}, width).table->layout->shape, columns);
   }
   if (newest.empty()) return moment_;

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "catalog/catalog.h"
+#include "partition/source_record.h"
+
+namespace th {
+
+// A follower's record has this option if the follower leaves out the fields that the table lacks.
+inline constexpr const char* kIgnoringOption = "unknown_columns";
+
+// What a change of columns in place does to the reading of files and messages, which nobody can alter. A former name
+// still finds its column, and a wider column takes what it took. So only three things can break a source.
+struct ReadingChange {
+  static ReadingChange between(const Schema& now, const Schema& next);
+  bool concerns_sources() const { return !dropped.empty() || !taken_name.empty() || !nullable_text.empty(); }
+
+  // Names of columns, or empty.
+  std::string dropped;
+  std::string taken_name;             // It has meant another column,
+  bool is_taken_from_a_hole = false;  // which has been dropped.
+  std::string nullable_text;          // An empty field has been a text there, and would be a null.
+};
+
+// Code::conflict, naming the source and the way on, if the change would break it.
+Result<> check_source_goes_on(const ReadingChange& change, const std::string& table, const SourceRecord& source);
+// For a table without a key that has files of which there is no record yet. See TableInfo::keeps_sources.
+Result<> check_unrecorded_files(const ReadingChange& change, const std::string& table);
+
+}  // namespace th
