@@ -11,7 +11,7 @@ from functools import partial
 
 import bulk_work
 import risk_sources
-from confinement import forget_pages
+from confinement import forget_pages, thief
 from local_cluster import BENCH, Load, execute
 from peak_scenarios import BETWEEN_STAGES_S, STUTTER_S, Report, describe, recovery
 from pinned_cluster import Pinned
@@ -22,6 +22,7 @@ LONGEST_S = 4000  # allows a gateway an hour away
 FAULT_AT_S = 10
 SHORT_FAULT_S, LONG_FAULT_S = 3, 20
 AFTERMATH_S = 4  # of load after the leaders are back
+SPELL_S, STOLEN_PERCENT = 12, 60  # beside what the handicaps take
 ON_TIME_SHARE = 0.999
 
 
@@ -108,6 +109,16 @@ def slow(victim: Victim, cluster: Pinned) -> str:
             freeze(cluster, node, STUTTER_S)
             time.sleep(STUTTER_S / 4)
     return outcome(load.report)
+
+
+def theft(cluster: Pinned) -> str:
+    """Three hosts in turn lose most of their core to another tenant."""
+    loans = cluster.total("lent_leaders_total")
+    with at_peak(cluster) as load:
+        for host in cluster.hosts[:3]:
+            with thief(cluster.thief_program, cluster.cores(host)[0], STOLEN_PERCENT):
+                time.sleep(SPELL_S)
+    return f"{cluster.total('lent_leaders_total') - loans:.0f} loans; {outcome(load.report)}"
 
 
 def trouble(name: str, seconds: float, victim: Victim, cluster: Pinned) -> str:
@@ -265,6 +276,7 @@ OF_A_RACK: Scenarios = OF_ONE_HOST | {
     "kill_host": partial(kill, busiest_host),
     "kill_gateway": partial(kill, a_gateway),
     "slow_host": partial(slow, busiest_host),
+    "theft": theft,
     "slow_gateway": partial(slow, a_gateway),
     "slow_host_syncs": partial(trouble, "slow-syncs", LONG_FAULT_S, busiest_host),
     "slow_gateway_syncs": partial(trouble, "slow-syncs", LONG_FAULT_S, a_gateway),

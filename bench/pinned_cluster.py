@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import functools
 import json
 import math
 import os
@@ -113,13 +114,18 @@ class Pinned(Cluster):
     def pid(self, node: int) -> int:
         return self._processes[node].pid
 
+    @functools.cached_property
+    def thief_program(self) -> Path:
+        execute("clang-19", "-O2", "-o", self.folder / "steal", BENCH / "steal.c")
+        return self.folder.resolve() / "steal"
+
     def _confine(self, host: int) -> Confines:
         hold = self._cleanup.enter_context
         memory = hold(memory_group(HOST_MEMORY_BYTES, host))
         if not self.handicaps:
             return Confines(memory)
         reads = hold(reads_group(self.folder, READS_A_SECOND, host))
-        return Confines(memory, reads, hold(thief(self.folder.resolve() / "steal", self.cores(host)[0], TAKEN_PERCENT)))
+        return Confines(memory, reads, hold(thief(self.thief_program, self.cores(host)[0], TAKEN_PERCENT)))
 
     def start(self, node: int) -> None:
         """Also enters it in cluster.json, by which the other commands find it."""
@@ -170,8 +176,6 @@ class Pinned(Cluster):
     @contextlib.contextmanager
     def confined(self) -> Iterator[None]:
         """Pages that another process has cached would not count towards a host's memory, so it starts without any."""
-        if self.handicaps:
-            execute("clang-19", "-O2", "-o", self.folder / "steal", BENCH / "steal.c")
         with self._cleanup:
             try:
                 for node in self.hosts:

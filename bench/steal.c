@@ -10,7 +10,7 @@
 #include <sys/prctl.h>
 #include <time.h>
 
-enum { kPeriodNs = 4000000, kSecondNs = 1000000000, kMostPercent = 50, kLineBytes = 64, kLinesALook = 64 };
+enum { kPeriodNs = 4000000, kSecondNs = 1000000000, kMostPercent = 75, kLineBytes = 64, kLinesALook = 64 };
 
 static long now_ns(void) {
   struct timespec time;

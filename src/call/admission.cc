@@ -338,9 +338,10 @@ void Admission::end(Call& call, const Ending& ending) {
   }
   if (ending.kind != Ending::Kind::finished) return window.give_back(call.claim, took);
   call.kind.lane->line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
-  const Duration bad_luck = std::min(laggards_.excuse(ending.last_host, ending.lag, now), call.claim.target);
-  learn(kind, ending.cpu, ending.work + bad_luck);
-  window.finish({call.claim.cost, aim_of(call)}, took, ending.work + bad_luck, kind.cost);
+  const Duration idle =
+      ending.wave_gap + std::min(laggards_.excuse(ending.last_host, ending.lag, now), call.claim.target);
+  learn(kind, ending.cpu, ending.work + idle);
+  window.finish({call.claim.cost, aim_of(call)}, took, ending.work, kind.cost, idle);
   set_quick(kind, 2 * took < call.claim.target);
   kind.finished_at = now;
   if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {

@@ -60,7 +60,8 @@ class Admission {
     Duration cpu{};
     Duration host_queue{};  // and the longest queueing delay that a host reported.
     NodeId last_host;
-    Duration lag{};  // By which that one answered after nine in ten, beside its work.
+    Duration lag{};       // By which that one answered after nine in ten, beside its work.
+    Duration wave_gap{};  // What it waited only because waves are kept apart.
   };
   // Hears once of each call, unless that leaves first: that it starts, or with nothing, that it is refused early for
   // want of connections. That may be from inside any method, and it may call them again.

@@ -24,6 +24,7 @@ struct CallRequest {
 // How the first asking of a call's hosts went. It is the start of CallTiming::scan_us.
 struct FanOutTiming {
   std::uint32_t wave_us = 0;  // Until its wave left.
+  std::uint32_t gap_us = 0;   // The part of that which only keeps waves apart.
   // From then until half of the hosts had answered, nine in ten, and all.
   std::uint32_t half_us = 0;
   std::uint32_t most_us = 0;

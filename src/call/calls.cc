@@ -40,7 +40,8 @@ Admission::Ending ending_of(const CallOutcome& outcome) {
           .cpu = Duration(*timing.cpu_us != 0 ? *timing.cpu_us : timing.work_us),
           .host_queue = Duration(*timing.queue_us),
           .last_host = timing.last_host,
-          .lag = Duration(hosts.all_us) - Duration(hosts.most_us) - Duration(hosts.last_work_us)};
+          .lag = Duration(hosts.all_us) - Duration(hosts.most_us) - Duration(hosts.last_work_us),
+          .wave_gap = Duration(hosts.gap_us)};
 }
 
 Repeats::Mark mark_of(const CallRequest& call) {

@@ -175,6 +175,7 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   if (first_orders_ > 0) return;
   first_orders_ = parts_.size();
   waves_.tell_departure(departed_);
+  timing_.gap_us = count_us(waves_.rest_of_gap());
 }
 
 // What a relay could not get is asked for directly, since only its link to the host may be at fault.
@@ -286,6 +287,7 @@ void Scatter::time(const Report& taken) {
   mark(timing_.most_us, 9);
   if (!is_last) return;
   timing_.wave_us = count_us(*departed_ - began_);
+  timing_.gap_us = std::min(timing_.gap_us, timing_.wave_us);
   timing_.all_us = count_us(env_.loop.now() - *departed_);
   timing_.mean_work_us = static_cast<std::uint32_t>(worked_us_ / taken_);
   timing_.last_work_us = taken.worked_us;

@@ -68,6 +68,8 @@ class Waves {
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   // Has `when` set as the next wave leaves, unless it is gone by then.
   void tell_departure(std::weak_ptr<Instant> when) { departures_.push_back(std::move(when)); }
+  // Until the next wave may leave, however quick the hosts are.
+  Duration rest_of_gap() const { return in_flight_.next_earliest - env_.loop.now(); }
   void cancel(AskId id);
   // Cancels an order, and spares its host the rest of the work unless the deadline will.
   void withdraw(AskId id, Instant deadline);

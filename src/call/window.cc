@@ -9,6 +9,7 @@ namespace th {
 namespace {
 
 constexpr Duration kUsualCost = 1ms;
+constexpr double kMostRoomForIdleCalls = 3;
 constexpr int kCallsInASmallWindow = 20;
 
 }  // namespace
@@ -46,11 +47,13 @@ Duration Window::starts_in(Duration time) const {
   return scaled(size(), time * 1.0 / std::clamp<Duration>(wait_, 1us, target_));
 }
 
-void Window::finish(const Claim& claim, Duration took, Duration work, Duration cost) {
+void Window::finish(const Claim& claim, Duration took, Duration work, Duration cost, Duration idle) {
   // The place of a call that was thought expensive would let in too many at their true cost.
   cost = std::min(cost, claim.cost);
-  work = std::min(work, took);
-  const Duration when_full = claim.target + work;
+  work = std::min(work + idle, took);
+  // The further calls are from the target, the more of them there is room for, however long they are idle.
+  const double room = std::clamp(claim.target * 1.0 / std::max(wait_, 1us), 1.0, kMostRoomForIdleCalls);
+  const Duration when_full = claim.target + work + scaled(idle, room - 1);
   // Calls that start together end together, however long they took. With whole places the batch would never shrink.
   // Long calls are so few that one place more or less matters, so theirs are larger and last only as long as they took.
   const bool goes_by_time = took > when_full || 2 * work > target_;

@@ -65,8 +65,9 @@ class Window {
   }
 
   void start(const Claim& claim) { running_.add({1, claim.cost}); }
-  // One of these three follows. `cost` is what such calls are now known to cost.
-  void finish(const Claim& claim, Duration took, Duration work, Duration cost);
+  // One of these three follows. `cost` is what such calls are now known to cost. `idle` is the part of its time in
+  // which it waited, but not for other calls.
+  void finish(const Claim& claim, Duration took, Duration work, Duration cost, Duration idle = {});
   void time_out(const Claim& claim, Duration took);
   // For a call whose time says nothing of the load. It leaves the room that it took, for so long.
   void give_back(const Claim& claim, Duration lasts);

@@ -24,6 +24,7 @@ constexpr Duration kStormsHedgeAfter = 400ms;
 constexpr Duration kCalm = 3s;
 constexpr Duration kFaultLasts = 2s;
 constexpr Duration kStallLasts = 1400ms;  // Just short of Limits::peer_silence, which replaces the connection.
+constexpr Duration kFleetsWaveGap = 80ms;
 constexpr Duration kWriteGap = 20ms;
 constexpr std::size_t kRowsPerWrite = 8;
 
@@ -80,6 +81,9 @@ class Trial {
     if (!shape.is_fleet) return;
     // A fifth of an order's cost is the same for any number of partitions. None of it is booked to just one of them.
     partition_meter = [](std::size_t count) { fake::Cpu::spend(kPartitionCost * static_cast<int>(count + 1)); };
+    if (load_.fault != LoadFault::long_tail) return;
+    partition_meter = [](std::size_t count) { fake::Cpu::spend(kPartitionCost / 4 * static_cast<int>(count + 1)); };
+    world_.limits().wave_gap = std::chrono::duration_cast<Duration>(kFleetsWaveGap / std::sqrt(shape.hosts));
   }
   Trial(const Trial&) = delete;
   ~Trial() {
@@ -89,7 +93,7 @@ class Trial {
 
   Result<LoadOutcome> run() {
     if (!set_up()) return fail(Code::failed, "violation", "{}", bed_.verdict().violation());
-    bed_.net().conditions = {.least_delay = 500us, .most_delay = 1500us};
+    bed_.net().conditions = {.least_delay = 500us, .most_delay = load_.fault == LoadFault::long_tail ? 15ms : 1500us};
     begin_ = end_ = world_.elapsed() + kCalm;
     arrive(load_.calm, world_.elapsed(), begin_, Kind::measured);
     for (const Load::Phase& phase : load_.phases) {
@@ -166,9 +170,10 @@ class Trial {
       world_.after(at, [this, host] { bed_.host(host).set_cpu_share(1.0 / 3); });
       world_.after(at + 1s, [this, host] { bed_.host(host).set_cpu_share(1); });
     }
-    if (load_.fault == LoadFault::theft) {
+    if (load_.fault == LoadFault::theft || load_.fault == LoadFault::long_tail) {
       const std::vector<NodeId> nodes = bed_.nodes();
       theft_.emplace(bed_, std::vector(nodes.begin() + gateways_, nodes.end()), end_);
+      if (load_.fault == LoadFault::long_tail) theft_->add_long_stops();
     }
     if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
     if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
@@ -344,6 +349,10 @@ std::vector<std::pair<std::string, Load>> fleet_cases(double goodput) {
           {"theft-low", robbed_at(0.2 * goodput)},
           {"theft", robbed_at(peak)},
           {"theft-high", robbed_at(0.65 * goodput)},
+          {"long-tail",
+           {.calm = 1.2 * goodput, .phases = {{1.2 * goodput, 20s}}, .hedges = true, .fault = LoadFault::long_tail}},
+          {"long-tail-storm",
+           {.calm = 1.2 * goodput, .phases = {{8 * goodput, 8s}}, .hedges = true, .fault = LoadFault::long_tail}},
           {"storm", {peak, {{3 * goodput, 10s}}, /*retries=*/true}},
           {"theft-storm", {peak, {{3 * goodput, 20s}}, /*retries=*/true, /*hedges=*/false, LoadFault::theft}},
           {"host-killed", {.calm = peak, .phases = {{0.7 * goodput, 8s}}, .fault = LoadFault::host_killed}},

@@ -28,6 +28,9 @@ enum class LoadFault : std::uint8_t {
   host_paused,
   host_erratic,  // Its scans get a third of their time in every other second.
   theft,         // See sim/theft.h.
+  // The same with the long tail of 300 hosts, their waves' gap and their network. Orders cost a quarter, so that calls
+  // are slow though nothing is full.
+  long_tail,
   gateway_paused,
   relay_link_cut,    // Between one gateway and one host.
   gateway_link_cut,  // Between two gateways.

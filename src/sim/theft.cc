@@ -17,7 +17,7 @@ Theft::Theft(Testbed& bed, std::vector<NodeId> hosts, Duration until)
 
 void Theft::begin_spell() {
   if (has_ended()) return;
-  const NodeId host = hosts_[bed_.random().next() % hosts_.size()];
+  const NodeId host = bed_.random().pick(hosts_);
   if (spells_.contains(host)) return bed_.world().after(1ms, [this] { begin_spell(); });
   const double share = static_cast<double>(bed_.random().between(50, 80)) / 100;
   const bool stops = ++begun_ % 2 == 0;
@@ -35,11 +35,22 @@ void Theft::stop_soon(NodeId host) {
   const auto longest_run = std::chrono::duration_cast<Duration>(stops.longest * (1 - stops.share) / stops.share);
   bed_.world().after(bed_.random().between(1ms, longest_run), [this, host, stops] {
     if (has_ended()) return;
-    bed_.host(host).pause();
-    bed_.world().after(bed_.random().between(1ms, stops.longest), [this, host] {
-      bed_.host(host).resume();
-      stop_soon(host);
-    });
+    stop(host, bed_.random().between(1ms, stops.longest), [this, host] { stop_soon(host); });
+  });
+}
+
+void Theft::add_long_stops() {
+  if (has_ended()) return;
+  stop(bed_.random().pick(hosts_), bed_.random().between(100ms, 300ms), [] {});
+  bed_.world().after(bed_.random().between(0ms, 600ms), [this] { add_long_stops(); });
+}
+
+void Theft::stop(NodeId host, Duration time, Task then) {
+  ++stops_[host];
+  bed_.host(host).pause();
+  bed_.world().after(time, [this, host, then = std::move(then)]() mutable {
+    if (--stops_[host] == 0) bed_.host(host).resume();
+    then();
   });
 }
 

@@ -14,6 +14,9 @@ class Theft {
   // It ends at that time of the world, and must live until then.
   Theft(Testbed& bed, std::vector<NodeId> hosts, Duration until);
 
+  // Among hundreds of hosts, some one is also stopped for 100 to 300 ms a few times a second.
+  void add_long_stops();
+
  private:
   struct Stops {
     double share = 0;  // Of the time.
@@ -23,12 +26,14 @@ class Theft {
 
   void begin_spell();
   void stop_soon(NodeId host);
+  void stop(NodeId host, Duration time, Task then);
   bool has_ended() const { return bed_.world().elapsed() >= until_; }
 
   Testbed& bed_;
   const std::vector<NodeId> hosts_;
   const Duration until_;
   std::map<NodeId, Stops> spells_;
+  std::map<NodeId, unsigned> stops_;  // Under way.
   unsigned begun_ = 0;
 };
 
