@@ -56,11 +56,12 @@ Result<> Executor::act(const command::Empty& /*empty*/, const PortalPtr& /*porta
 Result<> Executor::act(const command::Idle& idle) { return complete(idle.tag); }
 
 Result<> Executor::act(const command::Query& /*query*/, const PortalPtr& portal, std::uint64_t limit) {
-  return with_rows(portal, [this, portal, limit] { return send_rows(*portal, limit); });
+  return with_rows(portal, limit == 0 ? UINT64_MAX : limit,
+                   [this, portal, limit] { return send_rows(*portal, limit); });
 }
 
 Result<> Executor::act(const command::Copy& copy, const PortalPtr& portal, std::uint64_t /*limit*/) {
-  return with_rows(portal, [this, portal, is_binary = copy.format.kind == CopyFormat::Kind::binary] {
+  return with_rows(portal, UINT64_MAX, [this, portal, is_binary = copy.format.kind == CopyFormat::Kind::binary] {
     Rows& rows = *portal->rows;
     {
       Message message = output_.message('H');
@@ -175,8 +176,8 @@ Result<> Executor::act(const command::Declare& declare, const PortalPtr& portal,
              .memory = std::move(portal->memory)});
   Inquiry inquiry = inquiry_of(*cursor->statement);
   inquiry.only_describes = true;
-  return ask(std::move(inquiry), [this, cursor, name = declare.name](Reply reply) {
-    cursor->statement->fields = std::move(reply.description.fields);
+  return ask(std::move(inquiry), [this, cursor, name = declare.name](Result<Reply> reply) -> Result<> {
+    cursor->statement->fields = TH_TRY(std::move(reply)).description.fields;
     portals_.emplace(name, cursor);
     return complete("DECLARE CURSOR");
   });
@@ -187,7 +188,7 @@ Result<> Executor::act(const command::Fetch& fetch, const PortalPtr& portal, std
   if (!std::holds_alternative<command::Query>(cursor->statement->command))
     return refuse("object_not_in_prerequisite_state", "the portal {} is not that of a query", quoted_text(fetch.name));
   if (cursor->is_cursor && !cursor->rows && !fetch.only_moves) cursor->formats = portal->formats;
-  return with_rows(cursor,
+  return with_rows(cursor, fetch.count,
                    [this, cursor, &fetch, portal, limit] { return fetch_from(*cursor, fetch, *portal, limit); });
 }
 
@@ -199,6 +200,7 @@ Result<> Executor::fetch_from(Portal& cursor, const command::Fetch& fetch, Porta
   const std::uint64_t passed = fetch.rows == absolute ? rows.taken() : 0;
   if (fetch.count < passed || (fetch.count == passed && rows.taken() > 0 && !fetch.only_moves)) return only_forward();
   std::uint64_t wanted = fetch.count - passed;
+  std::ignore = TH_TRY(cursor.next_rows(wanted));
   if (fetch.rows != next && wanted > 0) rows.take(std::min(std::exchange(wanted, 1) - 1, rows.left()));
   const std::uint64_t count = std::min(wanted, rows.left());
   Bytes messages = rows.take(count);

@@ -125,6 +125,7 @@ query::Question question_of(const Inquiry& inquiry, const abi::Request& request)
           .parameter_types = inquiry.parameter_types,
           .readable = request.caller,
           .now_us = request.accepted_us,
+          .most_rows = inquiry.most_rows,
           .session = inquiry.session};
 }
 

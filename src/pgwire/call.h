@@ -38,6 +38,7 @@ struct Inquiry {
   Formats formats;
   std::vector<std::uint32_t> promised_types;  // Of the columns, if the client will not be told again.
   std::optional<CopyFormat> copy;
+  std::uint64_t most_rows = UINT64_MAX;
 };
 
 struct Description {

@@ -129,6 +129,12 @@ struct ColumnWriter::Forms {
     };
   }
 
+  static Result<Append> of_time_of_day(Writer writer, bool is_binary) {
+    if (writer.column_->type.kind != Kind::time_of_day) return other_result_type();
+    if (is_binary) return [](Writer own, Bytes& out, Row row) { put(out, narrow(own, row)); };
+    return [](Writer own, Bytes& out, Row row) { append_interval(out, 0, 0, narrow(own, row)); };
+  }
+
   static Result<Append> of_string(ColumnWriter& writer, Oid type, bool is_binary) {
     const query::Values& column = *writer.column_;
     if (column.type.kind != Kind::text) return other_result_type();
@@ -161,6 +167,8 @@ struct ColumnWriter::Forms {
       case oid::kTimestamp:
       case oid::kTimestampTz:
         return of_time(writer, is_binary);
+      case oid::kTime:
+        return of_time_of_day(writer, is_binary);
       case oid::kInterval:
         return of_interval(writer, is_binary);
       default:

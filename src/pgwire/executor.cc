@@ -1,6 +1,7 @@
 // Statements and portals. What the commands do is in actions.cc.
 #include "pgwire/executor.h"
 
+#include "base/contains.h"
 #include "ingest/formats/bad_input.h"
 #include "pgwire/parameters.h"
 #include "pgwire/tokens.h"
@@ -10,6 +11,13 @@ namespace th::pgwire {
 namespace {
 
 constexpr std::uint32_t kMostParameters = 65'535;  // Bind counts them in two bytes.
+// Of an answer that is too large, so many can be read in parts. No later call could go on with the same snapshot.
+constexpr std::uint64_t kFirstRows = 10'000;
+
+bool is_too_large(const Error& error) {
+  return error.code == Code::budget &&
+         contains(std::array<std::string_view, 4>{"keys", "partial_bytes", "memory", "rows"}, error.reason);
+}
 
 template <class... Kinds>
 bool is(const Command& command) {
@@ -72,7 +80,8 @@ Result<> Executor::query(std::string_view statement) {
   if (const auto* const fetch = std::get_if<command::Fetch>(&command))
     portal->formats = TH_TRY(find_portal(fetch->name))->formats;
   if (!is<command::Query>(command) && TH_TRY(local_fields(command)).empty()) return run(portal, 0);
-  return describe(portal, [this, portal] { return run(portal, 0); });
+  Then answer = [this, portal] { return describe(portal, [this, portal] { return run(portal, 0); }); };
+  return is<command::Query>(command) ? with_rows(portal, UINT64_MAX, std::move(answer)) : answer();
 }
 
 Result<> Executor::parse(const std::string& name, std::string_view sql, std::vector<std::uint32_t> types) {
@@ -164,10 +173,13 @@ Result<> Executor::describe(const PortalPtr& portal, Then then) {
     return then();
   }
   if (!portal->rows) statement.fields.reset();
-  return with_rows(portal, [this, portal, then = std::move(then)]() mutable {
-    portal->statement->fields = portal->rows->fields();
-    put_fields(output_, portal->rows->fields(), portal->formats);
+  Then tell = [this, portal, then = std::move(then)]() mutable {
+    if (portal->rows) portal->statement->fields = portal->rows->fields();
+    put_fields(output_, *portal->statement->fields, portal->formats);
     return then();
+  };
+  return try_rows(portal, UINT64_MAX, [this, portal, tell = std::move(tell)]() mutable {
+    return portal->rows ? tell() : with_description(portal->statement, std::move(tell));
   });
 }
 
@@ -195,7 +207,7 @@ Result<> Executor::run(const PortalPtr& portal, std::uint64_t limit) {
 
 // As in PostgreSQL, a portal that meets its limit is suspended even if no row is left.
 Result<> Executor::send_rows(Portal& portal, std::uint64_t limit) {
-  const std::uint64_t count = std::min(portal.rows->left(), limit == 0 ? UINT64_MAX : limit);
+  const std::uint64_t count = TH_TRY(portal.next_rows(limit == 0 ? UINT64_MAX : limit));
   output_.add(portal.rows->take(count));
   if (limit != 0 && count == limit) return output_.message('s'), Result<>();
   const Command& command = portal.statement->command;
@@ -236,13 +248,13 @@ Inquiry Executor::inquiry_of(const Statement& statement) const {
   return inquiry;
 }
 
-Result<> Executor::ask(Inquiry inquiry, Fn<Result<>(Reply)> then) {
+Result<> Executor::ask(Inquiry inquiry, Fn<Result<>(Result<Reply>)> then) {
   inquiry_ = std::move(inquiry);
   then_ = std::move(then);
   return {};
 }
 
-Result<> Executor::resume(Reply reply) { return std::exchange(then_, nullptr)(std::move(reply)); }
+Result<> Executor::resume(Result<Reply> reply) { return std::exchange(then_, nullptr)(std::move(reply)); }
 
 Result<> Executor::with_description(const std::shared_ptr<Statement>& statement, Then then) {
   if (query_of(statement->command) == nullptr) {
@@ -251,7 +263,8 @@ Result<> Executor::with_description(const std::shared_ptr<Statement>& statement,
   }
   Inquiry inquiry = inquiry_of(*statement);
   inquiry.only_describes = true;
-  return ask(std::move(inquiry), [statement, then = std::move(then)](Reply reply) mutable {
+  return ask(std::move(inquiry), [statement, then = std::move(then)](Result<Reply> answered) mutable -> Result<> {
+    Reply reply = TH_TRY(std::move(answered));
     statement->fields = std::move(reply.description.fields);
     reply.description.parameter_types.resize(statement->parameter_types.size(), oid::kText);
     statement->parameter_types = std::move(reply.description.parameter_types);
@@ -259,19 +272,34 @@ Result<> Executor::with_description(const std::shared_ptr<Statement>& statement,
   });
 }
 
-Result<> Executor::with_rows(const PortalPtr& portal, Then then) {
-  if (portal->rows) return then();
+Result<> Executor::with_rows(const PortalPtr& portal, std::uint64_t wanted, Then then) {
+  return try_rows(portal, UINT64_MAX, [this, portal, wanted, then = std::move(then)]() mutable -> Result<> {
+    if (portal->rows) return then();
+    if (wanted >= INT32_MAX) return std::unexpected(*portal->too_large);
+    return try_rows(portal, std::max(wanted, kFirstRows), std::move(then));
+  });
+}
+
+Result<> Executor::try_rows(const PortalPtr& portal, std::uint64_t most_rows, Then then) {
+  const bool wants_all = most_rows == UINT64_MAX;
+  if (portal->rows || (portal->too_large && wants_all)) return then();
   const Statement& statement = *portal->statement;
   Inquiry inquiry = inquiry_of(statement);
   inquiry.parameters = portal->parameters;
   inquiry.formats = portal->formats;
+  inquiry.most_rows = most_rows;
   if (const auto* const copy = std::get_if<command::Copy>(&statement.command)) {
     inquiry.copy = copy->format;
   } else if (statement.fields) {
     std::ranges::transform(*statement.fields, std::back_inserter(inquiry.promised_types), &Field::type);
   }
-  return ask(std::move(inquiry), [this, portal, then = std::move(then)](Reply reply) mutable -> Result<> {
-    TH_TRY(keep_rows(*portal, std::move(reply)));
+  return ask(std::move(inquiry), [=, this, then = std::move(then)](Result<Reply> reply) mutable -> Result<> {
+    if (!reply && wants_all && is_too_large(reply.error())) {
+      portal->too_large = std::move(reply).error();
+      return then();
+    }
+    TH_TRY(keep_rows(*portal, TH_TRY(std::move(reply))));
+    if (portal->rows->left() < most_rows) portal->too_large.reset();
     return then();
   });
 }

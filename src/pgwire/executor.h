@@ -47,7 +47,7 @@ class Executor {
 
   bool waits() const { return then_ != nullptr; }
   std::optional<Inquiry> take_inquiry() { return std::exchange(inquiry_, std::nullopt); }
-  Result<> resume(Reply reply);
+  Result<> resume(Result<Reply> reply);
 
  private:
   using PortalPtr = std::shared_ptr<Portal>;
@@ -59,9 +59,12 @@ class Executor {
   Result<> open_portal(const Binding& binding, std::shared_ptr<Statement> statement);
 
   Inquiry inquiry_of(const Statement& statement) const;
-  Result<> ask(Inquiry inquiry, Fn<Result<>(Reply)> then);
+  Result<> ask(Inquiry inquiry, Fn<Result<>(Result<Reply>)> then);
   Result<> with_description(const std::shared_ptr<Statement>& statement, Then then);
-  Result<> with_rows(const PortalPtr& portal, Then then);
+  // Goes on also if the portal has proved too large.
+  Result<> try_rows(const PortalPtr& portal, std::uint64_t most_rows, Then then);
+  // The client will take up to `wanted` rows for now.
+  Result<> with_rows(const PortalPtr& portal, std::uint64_t wanted, Then then);
   Result<> keep_rows(Portal& portal, Reply reply);
   Result<std::vector<Field>> local_fields(const Command& command) const;
 
@@ -98,7 +101,7 @@ class Executor {
   std::map<std::string, std::shared_ptr<Statement>> statements_;
   std::map<std::string, PortalPtr> portals_;
   std::optional<Inquiry> inquiry_;
-  Fn<Result<>(Reply)> then_;
+  Fn<Result<>(Result<Reply>)> then_;
 };
 
 }  // namespace th::pgwire

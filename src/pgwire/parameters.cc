@@ -68,6 +68,9 @@ Result<std::string> as_text(std::string_view binary, Oid type) {
     case oid::kTimestampTz:
       append_time(text, TH_TRY(since_1970(fields.number<std::int64_t>())), type == oid::kTimestamp ? nullptr : &kUtc);
       break;
+    case oid::kTime:
+      append_interval(text, 0, 0, fields.number<std::int64_t>());
+      break;
     case oid::kInterval: {
       const auto time_us = fields.number<std::int64_t>();
       const auto days = fields.number<std::int32_t>();

@@ -16,4 +16,10 @@ Bytes Rows::take(std::uint64_t count) {
   return reply_.messages.substr(start, taken_bytes_ - start);
 }
 
+Result<std::uint64_t> Portal::next_rows(std::uint64_t wanted) const {
+  const std::uint64_t left = rows ? rows->left() : 0;
+  if (too_large && wanted > left) return std::unexpected(*too_large);
+  return std::min(wanted, left);
+}
+
 }  // namespace th::pgwire

@@ -42,8 +42,13 @@ struct Portal {
   Life life = Life::transaction;
   bool is_cursor = false;  // DECLARE has described it. It runs at the first FETCH, which names the format.
   bool has_run = false;
+  // The whole answer has met this cap. The portal may then have only the first rows, and gives this after them.
+  std::optional<Error> too_large;
   std::optional<Rows> rows;
   Holdings::Part memory;
+
+  // How many of so many rows there are. It has its rows.
+  Result<std::uint64_t> next_rows(std::uint64_t wanted) const;
 };
 
 }  // namespace th::pgwire

@@ -276,7 +276,7 @@ void Session::answer(Result<Bytes> body) {
     return end(refuse("invalid_password", "password authentication failed: {}", body.error().detail).error());
   }
   if (is_unknown) return end(body.error());
-  settle([&]() -> Result<> { return executor_.resume(TH_TRY(Reply::from_body(TH_TRY(std::move(body))))); }());
+  settle(executor_.resume(body ? Reply::from_body(*std::move(body)) : std::unexpected(std::move(body).error())));
 }
 
 void Session::end(const Error& cause) {

@@ -61,6 +61,9 @@ std::string expression(std::string_view& picks, int depth) {
       "(select sum(@+t.a) from t i);(select count(*) from generate_series(1,t.g%9) s,lateral(select @ limit 1) l);"
       "(@ in (select t.g from t i except select @));(@)::regclass;format_type(@,@);format('%I%L',@,@);parse_ident(@);"
       "json_build_object(@,@);translate(@,@,@);mode() within group (order by @);grouping(@);current_setting(@);"
+      "(with recursive r(n,m) as (select @,0 union select n+@,m+1 from r where m<3) select max(n) from r);(@)::time;"
+      "to_char(@,'FM9,990.09');to_date(@,'DD/MM/YYYY');(@ like @);(@)[@:@];(@&&@);regexp_match(@,'(a)?b');initcap(@);"
+      "overlay(@ placing @ from @);chr(@);(@+@*interval '1 month');make_interval(days=>@);count(distinct (@,@));"
       "rank() over (order by @);lag(@,1,@) over (partition by a order by @);count(distinct a);"
       "sum(@) over (partition by @ order by g range 1 preceding);min(@) over (rows between 1 following and 2 "
       "following)",

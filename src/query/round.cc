@@ -12,7 +12,10 @@ namespace {
 // What stays the same from a query's start to its end.
 struct Asked {
   Asked(const Question& question, Statement statement, std::shared_ptr<const Catalog> catalog)
-      : question{.readable = question.readable, .now_us = question.now_us, .session = question.session},
+      : question{.readable = question.readable,
+                 .now_us = question.now_us,
+                 .most_rows = question.most_rows,
+                 .session = question.session},
         statement(std::move(statement)),
         catalog(std::move(catalog)),
         objects(*this->catalog, question.readable, question.session) {}
@@ -57,7 +60,9 @@ class Planning final : public Surroundings {
            std::uint64_t call_bytes, Remedies remedies = {})
       : asked_(asked), known_(known), crowded_(crowded), call_bytes_(call_bytes), remedies_(remedies) {}
 
-  Result<QueryPlan> run() { return plan(asked_.statement, *this, asked_.question.now_us, asked_.level()); }
+  Result<QueryPlan> run() {
+    return plan(asked_.statement, *this, asked_.question.now_us, asked_.level(), asked_.question.most_rows);
+  }
   // The trees whose rows it has asked for in vain. Only the first is planned for good.
   const std::vector<Tree>& unknown() const { return unknown_; }
 

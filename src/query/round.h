@@ -16,7 +16,8 @@ struct Question {
   std::vector<Oid> parameter_types;  // Zero, or none, leaves it to the parameter's place.
   std::string readable;              // See spell_readable().
   std::int64_t now_us = 0;
-  std::optional<Session> session;  // With one, names and times follow PostgreSQL's rules.
+  std::uint64_t most_rows = UINT64_MAX;  // As if the statement had no higher LIMIT.
+  std::optional<Session> session;        // With one, names and times follow PostgreSQL's rules.
 };
 
 struct Description {

@@ -116,6 +116,14 @@ def test_sqlalchemy_with_pandas(shop: Cluster, driver: str) -> None:
     assert sorted(pd.read_sql_table("payments", engine)["id"]) == [row[0] for row in ROWS]
 
 
+def test_asyncpg(shop: Cluster) -> None:
+    printed = run(shop, "/usr/bin/python3", HERE / "asyncpg_client.py", shop.pg_url()).splitlines()
+    by_column = ["id 1 3", "qty 2", "amount 1 2", "score 1", "merchant 1 3", "ts 1", "ts::date 1 2"]
+    assert printed == [*by_column, "[1, 2]", "08:00:00"]
+    # Its later releases ask this first.
+    assert psql(shop, "select current_setting('jit') as cur, set_config('jit', 'off', false) as new") == ["off|off"]
+
+
 def test_jdbc(shop: Cluster) -> None:
     java = ["/usr/bin/java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Duser.timezone=Europe/Paris"]
     printed = run(

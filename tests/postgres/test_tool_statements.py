@@ -1,4 +1,4 @@
-"""What Grafana, Metabase and Superset send must give PostgreSQL's rows, in UTC and in another zone."""
+"""What Grafana, Metabase, Superset and analysts send must give PostgreSQL's rows, in UTC and in another zone."""
 
 import contextlib
 from decimal import Decimal
@@ -14,7 +14,14 @@ PATH = "string_to_array(current_setting('search_path'), ',')"
 ON_PATH = f"""quote_ident(table_schema) IN (
     SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
     FROM generate_series(array_lower({PATH}, 1), array_upper({PATH}, 1)) as i, {PATH} s)"""
-STATEMENTS = Path(__file__).with_name("tool_statements.sql").read_text().replace("ON_PATH", ON_PATH).split("\n\n")
+FILES = [Path(__file__).with_name(name) for name in ("tool_statements.sql", "analyst_statements.sql")]
+STATEMENTS = [sql for file in FILES for sql in file.read_text().replace("ON_PATH", ON_PATH).split("\n\n")]
+
+
+def as_floats(value: Any) -> Any:
+    if isinstance(value, list):
+        return [as_floats(each) for each in value]
+    return float(value) if type(value) in (int, Decimal) else value
 
 
 def outcome(connection: psycopg.Connection, sql: str) -> Any:
@@ -23,7 +30,7 @@ def outcome(connection: psycopg.Connection, sql: str) -> Any:
         cursor = connection.execute(sql)
     except psycopg.Error as refusal:
         return str(refusal)
-    rows = [[float(cell) if type(cell) in (int, Decimal) else cell for cell in row] for row in cursor]
+    rows = [as_floats(list(row)) for row in cursor]
     return [column.name for column in cursor.description or []], sorted(rows, key=str)
 
 

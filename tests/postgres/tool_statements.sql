@@ -106,6 +106,26 @@ FROM (SELECT CAST("ts" AS date) AS "day" FROM "public"."payments") AS "source" G
 
 SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY "qty") AS "median", STDDEV_POP("qty") = 0 AS "stddev" FROM "public"."payments" WHERE "id" < 3
 
+-- Metabase: its indexes, and the expressions of its editor
+SELECT "tmp"."table-name", TRIM(BOTH '"' FROM PG_CATALOG.PG_GET_INDEXDEF("tmp"."ci_oid", "tmp"."pos", FALSE)) AS "field-name"
+FROM (SELECT "ct"."relname" AS "table-name", "ci"."oid" AS "ci_oid", (INFORMATION_SCHEMA._PG_EXPANDARRAY("i"."indkey"))."n" AS "pos"
+  FROM "pg_catalog"."pg_class" AS "ct" INNER JOIN "pg_catalog"."pg_namespace" AS "n" ON "ct"."relnamespace" = "n"."oid"
+  INNER JOIN "pg_catalog"."pg_index" AS "i" ON "ct"."oid" = "i"."indrelid" INNER JOIN "pg_catalog"."pg_class" AS "ci" ON "ci"."oid" = "i"."indexrelid"
+  WHERE (PG_CATALOG.PG_GET_EXPR("i"."indpred", "i"."indrelid") IS NULL) AND n.nspname !~ '^information_schema|catalog_history|pg_') AS "tmp"
+WHERE "tmp"."pos" = 1
+
+SELECT substring("merchant" FROM 'k(i.)') AS "extracted", CASE WHEN 2 < 1 THEN '' ELSE SPLIT_PART("merchant", 'o', 2) END AS "part",
+  TIMEZONE('Asia/Tokyo', "ts") AS "converted", TO_TIMESTAMP("qty") AS "moment", CAST("amount" AS TEXT) AS "text" FROM "public"."payments" WHERE "id" < 4
+
+SELECT CAST(extract(year from AGE(DATE_TRUNC('day', TIMESTAMPTZ '2027-06-01'), DATE_TRUNC('day', "ts"))) AS integer) AS "years",
+  CAST(TIMESTAMPTZ '2027-06-01' AS DATE) - CAST("ts" AS DATE) AS "days",
+  CAST(TRUNC(extract(epoch from TIMESTAMPTZ '2027-06-01') - extract(epoch from "ts")) AS integer) AS "seconds" FROM "public"."payments" WHERE "id" < 4
+
+SELECT TO_TIMESTAMP('20260301080910', 'YYYYMMDDHH24MISS') AS "coerced", CAST("ts" AS time) AS "time" FROM "public"."payments" WHERE "id" < 5
+
+SELECT "merchant", "ok", GROUPING("merchant", "ok") AS "pivot-grouping", COUNT(*) AS "count" FROM "public"."payments"
+GROUP BY GROUPING SETS (("merchant", "ok"), ("merchant"), ())
+
 -- Superset: a chart of the top series over time
 SELECT DATE_TRUNC('day', ts) AS ts, merchant AS merchant, sum(amount) AS "SUM(amount)"
 FROM public.payments JOIN (SELECT merchant AS merchant__, sum(amount) AS mme_inner__ FROM public.payments

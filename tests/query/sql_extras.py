@@ -197,9 +197,53 @@ class Extras(Relations):
             ),
         )
 
+    def recursion(self) -> str:
+        table, tags, union = self.table, f"{self.table}_tags", self.pick("union", "union all")
+        start = f"select {self.pick('tid', 'tid % 5', 'owner')}, 0 from {tags} where {self.tag_condition()}"
+        step = self.pick(
+            f"select n * 2 - d, d + 1 from r where d < {self.pick('3', '9', 'n % 7')}",
+            f"select owner, d + 1 from r {self.pick('', 'left')} join {tags} on tid = n where d < 4",
+            f"select account, d + 1 from {table} join r on id = n * 3 + d{self.where('d < 5')}",
+            f"select n + (select count(*) from {tags} where owner < n), d + 1 from r where d < 3",
+            f"select n + 1, d + 1 from r where d < 6 and n not in (select sid from {table}_shops where sid % 4 = 0)",
+        )
+        named = f"with recursive r (n, d) as ({start} {union} {step})"
+        ring = f"select tid from {tags} where tid < 3 union select owner from r, {tags} where tid = n"
+        own = f"select tid, 0 {union} select n + coalesce(owner, 1) + 1, d + 1 from r where n < 60"
+        return self.pick(
+            f"{named} {self.select(['d', 'count(*)', 'sum(n)'], 'r group by 1')}",
+            f"{named} {self.select(['n', 'd', 'kind'], f'r left join {table} on id = n where d <> 1')}",
+            f"with recursive r (n) as ({ring}) {self.select(['n'], 'r')}",
+            self.select(["tid", f"(with recursive r (n, d) as ({own}) select sum(n * d) from r)"], tags),
+        )
+
+    def everyday(self) -> str:
+        patterns = "(values ('a%'), ('%e_'), ('n_2%'), (''), ('%!%'), (null)) p (pattern)"
+        array, dividend = "string_to_array(kind, 'e')", self.pick("amount", "price", "big", "shop")
+        key = self.pick(
+            *(
+                "ts::time",
+                "seen::time > '12:00'",
+                "extract(minute from ts::time)",
+                "ascii(note)",
+                "chr(account::int + 200)",
+            ),
+            f"note {self.pick('like', 'not ilike')} pattern{self.pick('', ' escape ' + repr('!'))}",
+            f"(ts + {self.pick('score', '-account')} * interval '{self.pick('1 month', '2 years')}')::date",
+            f"{self.pick('floor', 'ceil', 'round')}({dividend} / {self.pick('8', '0.5', '64')}) < 3",
+            f"floor(extract(epoch from ts) / {self.pick('3600', '86400')})::bigint",
+            *(f"array_to_string(({array})[1:{self.pick('1', '2', '9')}], '-')", f"{array} && array['r', 'purchas']"),
+            f"make_timestamp(2026, 2, account % 28 + 1, account % 24, 5, {self.pick('0', '1.5')})",
+        )
+        measure = self.pick(
+            *("count(distinct (kind, score))", "count(distinct (note, flag, ratio))", "max(ts::time)"),
+            *("regr_count(ratio, price)", "max(sin(ratio) + atan2(score, 3))", "min(acos(fee) * radians(amount))"),
+        )
+        return f"select {key}, {measure} from {self.table}, {patterns}{self.where()} group by 1 order by 1"
+
     def query(self) -> str:
         return self.pick(
             *(self.outer_join, self.join_using, self.set_operation, self.first_rows, self.first_rows, self.lists),
             *(self.quantified, self.grouping_sets, self.dependent, self.dependent, self.series, self.functions),
-            self.signs_of_zeros,
+            *(self.signs_of_zeros, self.recursion, self.everyday),
         )

@@ -84,6 +84,8 @@ def is_same(ours: Any, theirs: Any) -> bool:
         return isinstance(ours, Decimal) and math.isclose(ours, theirs, rel_tol=1e-11, abs_tol=1e-9)
     if isinstance(theirs, datetime.datetime):
         return isinstance(ours, str) and datetime.datetime.fromisoformat(ours).replace(tzinfo=None) == theirs
+    if isinstance(theirs, datetime.time):
+        return isinstance(ours, str) and datetime.time.fromisoformat(ours) == theirs
     if isinstance(theirs, datetime.date):
         return bool(ours == theirs.isoformat())
     return bool(ours == theirs) and isinstance(ours, bool) == isinstance(theirs, bool)

@@ -93,7 +93,7 @@ REFUSALS = {
     "select count(*) from ledger, ledger": "two tables in FROM",
     "select count(id) from ledger a, ledger b": "fits several columns",
     "select count(*) from ledger where kind = any('refund')": "is not an array",
-    "with recursive t as (select 1) select count(*) from ledger": "WITH RECURSIVE",
+    "select count(*) from ledger tablesample system (1)": "TABLESAMPLE",
     "with t as (delete from ledger returning id) select * from t": "other than SELECT",
     "select sum(amount) over (groups 1 preceding) from ledger": "GROUPS",
     "select " + "(select " * 100 + "1" + ")" * 100: "64 deep",
@@ -102,7 +102,6 @@ REFUSALS = {
     + " select * from a40": "too long",
     "explain analyze select 1": "EXPLAIN with options",
     "select skewness(amount) from ledger": "the function skewness",
-    "select count(*) from ledger where note similar to 'a'": "SIMILAR TO",
     "select count(*) from ledger where note = U&'a\\0062'": "a string with U&",
     "select count(*) from ledger where id = $1": "has no value",
     "select count(*) from ledger group by ts at time zone 'Mars'": "not the name of a time zone",
@@ -117,7 +116,7 @@ REFUSALS = {
     "select count(*) from ledger where note = 'a": "a string does not close",
     'select count(*) from ledger where note = "a"': "no column 'a'; text goes in single quotes",
     "select count(*) from ledger where note = 1": "a string and an integer",
-    "select count(*) from ledger where ts > 'yesterday'": "'yesterday' is not a time",
+    "select count(*) from ledger where ts > 'last Tuesday'": "'last Tuesday' is not a time",
     "select count(*) from ledger where amount": "WHERE takes a boolean",
     "select count(*) from ledger where sum(amount) > 0": "cannot stand in WHERE",
     "select max(count(*)) from ledger": "cannot stand in another aggregate",
@@ -140,7 +139,7 @@ def test_refusals_name_their_cause(twins: Twins) -> None:
         assert twins.cluster.retrying("POST", "/v1/query", body).json()["reason"] == "bad_body"
     assert ask(twins.cluster, "select count(*) from nothing").json()["reason"] == "unknown_table"
     assert ask(twins.cluster, "select sum(big * big) from ledger").json()["reason"] == "overflow"
-    assert "yesterday" not in "".join(map(twins.cluster.log, twins.cluster.ids))
+    assert "last Tuesday" not in "".join(map(twins.cluster.log, twins.cluster.ids))
 
 
 def test_it_needs_the_right_to_read(twins: Twins) -> None:

@@ -17,7 +17,8 @@ constexpr std::array<std::string_view, 9> kPlain{"count",    "sum",   "avg",    
                                                  "bool_and", "every", "bool_or", "any_value"};
 constexpr std::array<std::string_view, 6> kSpreads{"variance", "var_samp",    "var_pop",
                                                    "stddev",   "stddev_samp", "stddev_pop"};
-constexpr std::array<std::string_view, 5> kOfPairs{"corr", "covar_pop", "covar_samp", "regr_slope", "regr_intercept"};
+constexpr std::array<std::string_view, 7> kOfPairs{"regr_count", "regr_r2",    "corr",          "covar_pop",
+                                                   "covar_samp", "regr_slope", "regr_intercept"};
 constexpr std::array<std::string_view, 5> kPercentiles{"median", "percentile_cont", "quantile_cont", "percentile_disc",
                                                        "quantile_disc"};
 
@@ -169,12 +170,14 @@ class AggregateBinder {
       filter_ = filter_ ? TH_TRY(terms_.join(Op::all, *filter_, is_there)) : is_there;
     }
     value_ = TH_TRY(terms_.integer(1));
+    if (is({"regr_count"})) return count();
     const TermId y = TH_TRY(filtered(TH_TRY(terms_.only_float(TH_TRY(terms_.number(args[0], call_.name))))));
     const TermId x = TH_TRY(filtered(TH_TRY(terms_.only_float(TH_TRY(terms_.number(args[1], call_.name))))));
     const int lost = is({"covar_samp"}) ? 1 : 0;
     TermId result = TH_TRY(covariance(x, y, lost));
     if (call_.name.starts_with("covar")) return if_counted(1 + lost, result);
     TermId divisor = TH_TRY(covariance(x, x, 0));
+    if (is({"regr_r2"})) return if_counted(1, TH_TRY(determination(result, divisor, TH_TRY(covariance(y, y, 0)))));
     if (is({"corr"})) {
       divisor = TH_TRY(terms_.arithmetic('*', divisor, TH_TRY(covariance(y, y, 0))));
       divisor = TH_TRY(terms_.call(Function::sqrt, {divisor}, call_.name));
@@ -186,6 +189,14 @@ class AggregateBinder {
                                         TH_TRY(count())));
     }
     return if_counted(1, TH_TRY(terms_.choose(TH_TRY(terms_.within(divisor, 0, 0)), TH_TRY(terms_.null()), result)));
+  }
+
+  // Null if x has one value, and else 1 if y has.
+  Result<TermId> determination(TermId of_both, TermId of_x, TermId of_y) {
+    const TermId share = TH_TRY(terms_.arithmetic('/', TH_TRY(terms_.arithmetic('*', of_both, of_both)),
+                                                  TH_TRY(terms_.arithmetic('*', of_x, of_y))));
+    const TermId value = TH_TRY(terms_.choose(TH_TRY(terms_.within(of_y, 0, 0)), TH_TRY(terms_.integer(1)), share));
+    return terms_.choose(TH_TRY(terms_.within(of_x, 0, 0)), TH_TRY(terms_.null()), value);
   }
 
   Result<Constant> fraction_at(TermId id) {

@@ -60,6 +60,34 @@ Result<TermId> concat(const Invocation& call) {
   return terms.coalesce(joined, TH_TRY(terms.coalesce(a, b)));
 }
 
+Result<TermId> slice(const Invocation& call) {
+  const TermId array = TH_TRY(as_array(call.terms, call.args[0], "a slice"));
+  if (call.terms.type(array) == kVector) return unsupported("a slice of a vector");
+  return call.terms.call(Function::slice, {array, call.args[1], call.args[2]}, "a slice",
+                         {.type = call.terms.type(array)});
+}
+
+Result<TermId> has_elements(const Invocation& call) {
+  Terms& terms = call.terms;
+  const Type known = element_of(terms.type(call.args[is_array(terms.type(call.args[0])) ? 0 : 1]));
+  std::vector<TermId> both;
+  for (const TermId arg : call.args) both.push_back(TH_TRY(as_array(terms, arg, call.name, known)));
+  const auto null_in = [&](TermId array) { return terms.constant({element_of(terms.type(array))}); };
+  const Type common =
+      terms.type(TH_TRY(terms.unify(TH_TRY(null_in(both[0])), TH_TRY(null_in(both[1])), call.name)).first);
+  for (TermId& array : both) array = TH_TRY(terms.convert(array, array_of(common), call.name));
+  if (call.name == "<@") std::swap(both[0], both[1]);
+  return terms.call(Function::has_elements, both, call.name, {.high = {call.name == "&&" ? 1 : 0}});
+}
+
+// For count(DISTINCT (a, b)): a text that only equal rows share.
+Result<TermId> row_key(const Invocation& call) {
+  std::vector<TermId> parts;
+  for (const TermId arg : call.args)
+    parts.insert(parts.end(), {TH_TRY(element_term(call.terms, arg)), TH_TRY(text_constant(call.terms, ","))});
+  return concatenated(call.terms, parts);
+}
+
 Result<TermId> join(const Invocation& call) {
   return call.terms.call(Function::join_elements, {TH_TRY(as_array(call.terms, call.args[0], call.name)), call.args[1]},
                          call.name);
@@ -90,6 +118,9 @@ constexpr std::array kBuiltins{
     Builtin{"array_length array_lower array_upper", 1, 2, dimension},
     Builtin{"array_position", 2, 2, position},
     Builtin{"array_cat", 2, 2, concat},
+    Builtin{"array_slice", 3, 3, slice},
+    Builtin{"@> <@ &&", 2, 2, has_elements},
+    Builtin{"(row)", 1, SIZE_MAX, row_key},
     Builtin{"array_to_string", 2, 2, join},
     Builtin{"string_to_array", 2, 2, to_strings<Function::split_to_array>},
     Builtin{"parse_ident", 1, 1, to_strings<Function::parse_ident>},

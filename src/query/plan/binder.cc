@@ -96,7 +96,19 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     TH_TRY(bind_distinct_on());
     block_.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
     block_.offset = TH_TRY(count_at(select_.offset, "OFFSET")).value_or(0);
+    if (select_.keeps_ties) TH_TRY(keep_ties());
     if (block_.has_windows && !is_nested_) move_windows_to_hosts(context_, block_, owner_);
+    return {};
+  }
+
+  Result<> keep_ties() {
+    if (block_.distinct || !block_.qualify.empty() || block_.offset != 0)
+      return unsupported("WITH TIES after DISTINCT or with OFFSET");
+    std::vector<TermId> partitions;
+    if (const std::optional<TermId> number = binding()) partitions.push_back(*number);
+    const TermId rank = TH_TRY(row_number_term(context_, owner_, partitions, block_.sorts, WindowFunction::rank));
+    block_.qualify.push_back(TH_TRY(terms_.within(rank, 1, std::exchange(block_.limit, UINT64_MAX))));
+    block_.has_windows = true;
     return {};
   }
 
@@ -113,7 +125,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
         items_.push_back({.column = std::move(column)});
       if (items_.size() > kMostItems) break;
     }
-    if (items_.empty() || std::max({items_.size(), select_.groups.size(), select_.sorts.size()}) > kMostItems)
+    if ((items_.empty() && !is_nested_) ||
+        std::max({items_.size(), select_.groups.size(), select_.sorts.size()}) > kMostItems)
       return bad_sql("SELECT takes 1 to {0} expressions, and GROUP BY and ORDER BY up to {0}", kMostItems);
     return {};
   }
@@ -155,7 +168,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   // DISTINCT over plain rows is a GROUP BY, which hosts can do.
   Result<> bind_keys() {
-    const bool has_windows = has_part(select_, is_window_call) || !select_.distinct_on.empty();
+    const bool has_windows = has_part(select_, is_window_call) || !select_.distinct_on.empty() || select_.keeps_ties;
     const bool by_items = select_.distinct && !has_groups_ && !has_windows && !block_.is_grouped;
     block_.distinct = select_.distinct && !by_items;
     if (select_.distinct || !select_.sorts.empty()) block_.sorts.clear();
@@ -326,11 +339,39 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) override {
     if (!place.clause.empty()) return bad_sql("the aggregate {} cannot stand in {}", call.name, place.clause);
     const Place within{"another aggregate", place.aliases};
-    std::vector<TermId> args = TH_TRY(bind_all(call.args, within));
+    const bool counts_rows =
+        call.name == "count" && !call.distinct && !call.args.empty() && call.args[0].kind == Form::star;
+    std::vector<TermId> args = TH_TRY(bind_all(std::span(call.args).subspan(counts_rows ? 1 : 0), within));
+    if (counts_rows) args.insert(args.begin(), TH_TRY(mark_of_rows(call.args[0].owner)));
     if (call.name == "string_agg" && !args.empty())
       args[0] = TH_TRY(bind_as_texts(std::span(call.args).first(1), within))[0];
     for (const SortClause& sort : call.sorts) args.push_back(TH_TRY(bind(sort.value, within)));
-    return bind_aggregate(terms_, call, args, *this, sum_of_none);
+    const TermId result = TH_TRY(bind_aggregate(terms_, call, args, *this, sum_of_none));
+    if (call.name != "array_agg" || !context_.input_of(args[0]).is_oid || terms_.type(args[0]) != Type()) return result;
+    return terms_.call(Function::relabel, {result}, call.name, {.type = kOids});
+  }
+
+  // For count(t.*): a column that is null only where an outer join has found no row.
+  Result<TermId> mark_of_rows(const std::string& table) {
+    for (const Block::Output& column : TH_TRY(scope_.all_columns(table))) {
+      const Column* const stored = context_.input_of(column.term).stored;
+      if ((stored != nullptr && !stored->nullable) || !terms_[column.term].nullable) return column.term;
+    }
+    return unsupported("count(name.*) of a subquery whose columns may all be null");
+  }
+
+  // As in PostgreSQL, a table's primary key in GROUP BY stands for all its columns.
+  bool is_determined(TermId column) const {
+    const Context::Input input = context_.input_of(column);
+    const auto source = std::ranges::find(block_.sources, input.owner, &Source::owner);
+    const auto is_key = [&](ColumnId id) {
+      return std::ranges::any_of(block_.keys, [&](TermId key) {
+        const Context::Input own = context_.input_of(key);
+        return own.owner == input.owner && own.stored != nullptr && own.stored->id == id;
+      });
+    };
+    return !sets_ && !select_.groups.empty() && input.stored != nullptr && source != block_.sources.end() &&
+           !source->table.schema->primary_key.empty() && std::ranges::all_of(source->table.schema->primary_key, is_key);
   }
 
   Result<TermId> bind_window_call(const Syntax& call, Place place) override {
@@ -373,6 +414,11 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       return !loose && (!is_column || owner == owner_);
     });
     if (!loose) return id;
+    if (is_determined(*loose)) {
+      block_.keys.push_back(*loose);
+      block_.carried.push_back(*loose);
+      return grouped(id);
+    }
     if (const TermId other = TH_TRY(by_floats_of_keys(id)); other != id) return grouped(other);
     const Column* const column = context_.input_of(*loose).origin;
     return bad_sql("{} must be in GROUP BY or in an aggregate",

@@ -7,7 +7,8 @@ namespace th::query {
 
 struct Block;
 
-// One of the things that a SELECT joins: a table, rows in memory, the rows of other selects, a series or a Domain.
+// One of the things that a SELECT joins: a table, rows in memory, the rows of other selects, a recursion, a series or a
+// Domain.
 struct Source {
   Owner owner = 0;
   Table table;
@@ -18,6 +19,7 @@ struct Source {
   std::optional<Domain> domain;  // That its branches depend on. Its last column has the number of a row's binding.
   std::optional<TermId> times;   // Its one column counts up to this.
   bool is_domain = false;
+  std::uint32_t recursion = 0;  // As in From.
   // Its inputs by position. Those of a table become terms only once they are used.
   std::vector<Term> columns;
   bool is_left = false;  // It is on the right of a LEFT JOIN, whose condition is `on`.

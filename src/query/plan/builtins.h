@@ -46,5 +46,8 @@ Result<TermId> plain_call(const Invocation& call) {
 // The value of a constant that must be a string. A placeholder has the value `sample`.
 Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what, std::string_view sample = "");
 Result<TermId> date_of(Terms& terms, TermId time);
+Result<TermId> time_of_day(Terms& terms, TermId time);
+// To so many digits of a second.
+Result<TermId> round_time(Terms& terms, TermId time, std::int64_t digits);
 
 }  // namespace th::query

@@ -150,6 +150,13 @@ Result<TermId> setting(const CatalogCall& call) {
   return value;
 }
 
+// A query changes nothing, so the setting must have the value already. asyncpg turns `jit` off in this way.
+Result<TermId> set_setting(const CatalogCall& call) {
+  const TermId value = TH_TRY(setting({call.context, call.name, call.args.first(1)}));
+  if (value == call.args[1]) return value;
+  return unsupported("set_config beside other columns, or with parameters,");
+}
+
 Result<TermId> format_type(const CatalogCall& call) {
   Terms& terms = call.terms;
   const TermId type = TH_TRY(call.number(0));
@@ -250,6 +257,7 @@ constexpr std::array kFunctions{
     CatalogFunction{"current_schema", 0, 0, [](const CatalogCall& call) { return call.text("public"); }},
     CatalogFunction{"current_schemas", 1, 1, schemas},
     CatalogFunction{"current_setting", 1, 2, setting},
+    CatalogFunction{"set_config", 3, 3, set_setting},
     CatalogFunction{"pg_backend_pid", 0, 0,
                     [](const CatalogCall& call) { return call.terms.integer(call.objects.session().backend_pid); }},
     CatalogFunction{"pg_is_in_recovery pg_relation_is_publishable", 0, 1,

@@ -31,9 +31,9 @@ Result<Clock> Clocks::of(const Syntax& value, Bind bind) const {
 Result<Clock> Clocks::of_function(const Syntax& call, Bind bind) const {
   const auto is = [&](Names names) { return contains(names, call.name); };
   if (is({"now", "current_timestamp", "transaction_timestamp", "statement_timestamp", "to_timestamp",
-          "from_local_time"}))
+          "make_timestamptz", "from_local_time"}))
     return Clock::instant;
-  if (is({"localtimestamp", "to_local_time"})) return Clock::local;
+  if (is({"localtimestamp", "to_local_time", "make_timestamp"})) return Clock::local;
   if (is({"date_trunc"}) && call.args.size() == 3) return Clock::instant;
   if (is({"date_trunc", "time_bucket", "date_bin"})) return of(call.args[1], bind);
   if (is({"min", "max", "first_value", "last_value"}) || (is({"lag", "lead"}) && call.args.size() < 3))

@@ -26,7 +26,7 @@ int bits_from(const Terms& terms, const Term& term, std::span<const int> bits) {
     case Op::subtract:
       return std::max(arg(0), arg(1)) + 1;
     case Op::multiply:
-      return arg(0) + arg(1);
+      return terms[term.args[1]].op == Op::constant && terms[term.args[1]].low.value() == 1 ? arg(0) : arg(0) + arg(1);
     case Op::remainder:
       return std::min(arg(0), arg(1));
     case Op::coalesce:

@@ -77,6 +77,13 @@ struct WindowTerm {
   bool operator==(const WindowTerm&) const = default;
 };
 
+// Of the rows that a recursion has last added. Only the number of a binding has no name.
+struct StepColumn {
+  std::string name;
+  Type type;
+  int bits = 128;
+};
+
 // Either of the two. What it points to outlives the planning.
 struct Table {
   std::string name;
@@ -118,11 +125,12 @@ class Context {
     const Column* stored = nullptr;  // If it is read from a table.
     const Column* origin = nullptr;  // If it has only values of that column.
     bool is_partition_key = false;
-    int bits = 128;  // That its values fit, if they are integers.
+    bool is_oid = false;  // In the catalog.
+    int bits = 128;       // That its values fit, if they are integers.
   };
 
   Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level, absl::TimeZone zone)
-      : text(text), surroundings(surroundings), now_us(now_us), level(level), terms(level, zone) {}
+      : text(text), surroundings(surroundings), now_us(now_us), level(level), terms(level, zone, now_us) {}
 
   Result<Owner> new_owner();
   Owner next_owner() const { return owners_; }
@@ -184,9 +192,11 @@ class Context {
   Clocks clocks{*this};
   std::map<TermId, Lookup> lookups;
   std::map<TermId, WindowTerm> windows;
-  std::map<Owner, Flow> domains;             // Once the rows that give them are planned.
-  std::set<std::uint32_t> short_parameters;  // Placeholders beside an integer of 32 bits.
-  bool is_in_lookup = false;                 // See StagePlan::is_looked_up.
+  std::map<Owner, Flow> domains;                           // Once the rows that give them are planned.
+  std::map<std::uint32_t, std::vector<StepColumn>> steps;  // By recursion.
+  std::map<std::uint32_t, Oid> cast_parameters;            // Placeholders that are cast to arrays.
+  std::set<std::uint32_t> short_parameters;                // Placeholders beside an integer of 32 bits.
+  bool is_in_lookup = false;                               // See StagePlan::is_looked_up.
   int depth = 0;
 
  private:

@@ -94,10 +94,13 @@ Result<Flow> join_dependent(Context& context, JoinKind kind, Flow flow, Source s
   for (const std::uint32_t column : places_from(first, domain.outer.size())) numbering.sorts.push_back({column});
   push(flow, std::move(numbering));
   const TermId number = flow.columns.emplace_back(TH_TRY(context.add_column(Type())));
-  // Both sides of the join read these rows, which are made once.
-  const Relation* const rows = context.surroundings.rows_of(flow.tree);
-  Flow bindings{make_tree(rows != nullptr ? *rows : Relation()), std::vector(first + domain.outer.size(), kNoTerm)};
-  if (rows != nullptr) flow.tree = bindings.tree;
+  // Both sides of the join read these rows, which are made once unless they belong to a step of a recursion.
+  Flow bindings{flow.tree, std::vector(first + domain.outer.size(), kNoTerm)};
+  if (flow.tree->open == 0) {
+    const Relation* const rows = context.surroundings.rows_of(flow.tree);
+    bindings.tree = make_tree(rows != nullptr ? *rows : Relation());
+    if (rows != nullptr) flow.tree = bindings.tree;
+  }
   bindings.columns.insert(bindings.columns.end(), domain.columns.begin(), domain.columns.end());
   bindings.columns.push_back(domain.number);
   push(bindings, DistinctPlan{places_from(bindings.columns.size() - 1, 1)});

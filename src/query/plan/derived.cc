@@ -4,6 +4,7 @@
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/plan/planner.h"
+#include "query/plan/recursion.h"
 #include "query/plan/windows.h"
 #include "query/sql/refusal.h"
 
@@ -146,6 +147,7 @@ Result<Flow> plan_full_join(Context& context, Source& source, const TermIds& on,
 // With at least these columns.
 Result<Flow> plan_whole(Context& context, Source& source, const TermIds& columns) {
   if (source.is_domain) return context.domains.at(source.owner);
+  if (source.recursion != 0) return plan_recursion(context, source);
   if (source.full_on) return plan_full_join(context, source, *source.full_on, columns);
   if (!source.branches.empty()) return plan_set_operation(context, source);
   Flow flow{make_tree(source.table.memory != nullptr ? source.table.memory->rows : Relation{1})};
@@ -187,6 +189,7 @@ Result<Source> series_source(Context& context, TermId times) {
 }
 
 bool reads_tables(const Source& source) {
+  if (source.recursion != 0) return false;  // No condition reaches them.
   return source.is_stored() || std::ranges::any_of(source.branches, [](const Block& branch) {
            return std::ranges::any_of(branch.sources, reads_tables);
          });
@@ -198,7 +201,7 @@ bool is_lateral(const Context& context, const Source& source) {
 
 Result<Flow> plan_source(Context& context, Source& source, std::span<const TermId> conditions,
                          std::span<const TermId> wanted) {
-  if (source.branches.empty() || source.full_on || source.operation > SetOperation::unite) {
+  if (source.branches.empty() || source.full_on || source.recursion != 0 || source.operation > SetOperation::unite) {
     Flow flow = TH_TRY(plan_whole(context, source, columns_in(context, source, wanted, conditions)));
     TH_TRY(filter(context, flow, conditions));
     return project(context, std::move(flow), wanted);

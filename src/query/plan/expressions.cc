@@ -5,6 +5,7 @@
 #include "query/plan/catalog_functions.h"
 #include "query/plan/functions.h"
 #include "query/plan/series.h"
+#include "query/plan/time_arithmetic.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -174,6 +175,21 @@ Result<Constant> ExpressionBinder::literal_at(const Syntax& value) {
   return constant_of(literals[0]);
 }
 
+// No term can hold the product, so it is bound together with the time that it is added to.
+Result<std::optional<TermId>> ExpressionBinder::bind_multiple_of_months(const Syntax& value, Place place) {
+  if (value.kind != Form::sign || value.args.size() != 2 || (value.name != "+" && value.name != "-"))
+    return std::nullopt;
+  const Syntax& product = value.args[1];
+  if (product.kind != Form::sign || product.name != "*" || product.args.size() != 2) return std::nullopt;
+  const auto is_interval = [](const Syntax& one) { return one.kind == Form::cast && one.name == "interval"; };
+  const std::size_t side = is_interval(product.args[0]) ? 0 : 1;
+  if (!is_interval(product.args[side])) return std::nullopt;
+  const std::vector<TermId> factors = TH_TRY(bind_all(product.args, place));
+  if (terms_.constant_at(factors[side]).value_or(Constant()).months == 0 || terms_.constant_at(factors[1 - side]))
+    return std::nullopt;
+  return shift_by_multiple(terms_, value.name[0], TH_TRY(bind(value.args[0], place)), factors[1 - side], factors[side]);
+}
+
 Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
   if (value.kind == Form::literal && context_.text.is_array(value.number)) return bind_list(value);
   if (value.kind == Form::literal) return terms_.constant(TH_TRY(literal_at(value)));
@@ -182,6 +198,7 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
   if (value.kind == Form::all || value.kind == Form::any)
     return bind_chain(value.kind == Form::all ? Op::all : Op::any, value.args, place);
   if (value.kind == Form::cast) return bind_cast(value, place);
+  if (const std::optional<TermId> shifted = TH_TRY(bind_multiple_of_months(value, place))) return *shifted;
   const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
   if (value.kind == Form::sign && value.name == "||") {
     if (std::ranges::any_of(args, [this](TermId id) { return is_array(terms_.type(id)); }))
@@ -194,7 +211,7 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
     case Form::array:
       return make_array(terms_, args);
     case Form::subscript:
-      return subscript(terms_, args[0], args[1]);
+      return args.size() == 2 ? subscript(terms_, args[0], args[1]) : call_function(terms_, "array_slice", args, 0);
     case Form::field:
       return bind_field(value.name, args[0]);
     case Form::sign:
@@ -252,7 +269,8 @@ Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::vector<
     return terms_.arithmetic(sign[0], args[0], args[1]);
   if (args.size() == 2 && contains(Names{"=", "<>", "<", "<=", ">", ">="}, sign))
     return terms_.compare(sign, args[0], args[1]);
-  if (args.size() == 2 && contains(Names{"||", "^", "~", "~*", "!~", "!~*", "&", "|", "<<", ">>"}, sign))
+  if (args.size() == 2 &&
+      contains(Names{"||", "^", "~", "~*", "!~", "!~*", "&", "|", "<<", ">>", "@>", "<@", "&&"}, sign))
     return call_function(terms_, sign, args, context_.now_us);
   return unsupported("the operator " + sign);
 }

@@ -69,6 +69,7 @@ class ExpressionBinder {
                                std::vector<TermId> links = {});
   Result<TermId> bind_function(const Syntax& call, Place place);
   Result<Constant> literal_at(const Syntax& value);
+  Result<std::optional<TermId>> bind_multiple_of_months(const Syntax& value, Place place);
   Result<TermId> bind_other(const Syntax& value, Place place);
   Result<TermId> as_text(const Syntax& value, TermId id, Place place);
   Result<Clock> clock_of(const Syntax& time, Place place, std::string_view what);

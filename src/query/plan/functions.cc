@@ -34,7 +34,19 @@ Result<TermId> nullif(const Invocation& call) {
   return call.terms.choose(are_equal, TH_TRY(call.terms.null()), call.args[0]);
 }
 
-constexpr std::array kChoices{Builtin{"coalesce least greatest", 1, SIZE_MAX, choose_among},
+Result<TermId> count_nulls(const Invocation& call) {
+  Terms& terms = call.terms;
+  TermId count = TH_TRY(terms.integer(0));
+  for (const TermId arg : call.args) {
+    const TermId is_null = TH_TRY(terms.is_null(arg));
+    const TermId counts = call.name == "num_nulls" ? is_null : TH_TRY(terms.negate(is_null));
+    count = TH_TRY(terms.arithmetic('+', count, TH_TRY(terms.retype(counts, Type()))));
+  }
+  return count;
+}
+
+constexpr std::array kChoices{Builtin{"num_nulls num_nonnulls", 1, SIZE_MAX, count_nulls},
+                              Builtin{"coalesce least greatest", 1, SIZE_MAX, choose_among},
                               Builtin{"nullif", 2, 2, nullif}};
 
 // Any other value stays as it is, and a quoted constant is read where it is converted.
@@ -92,8 +104,8 @@ Result<TermId> cast(Terms& terms, const std::string& type, Args args) {
     return cast_to_exact(terms, args[0],
                          args.size() == 2 ? 0 : TH_TRY(whole_number(terms, args[2], kMostDigits, "a scale")));
   }
-  if (is({"timestamp", "timestamptz"}) && args.size() == 2 && whole_number(terms, args[1], 6, what) == 6)
-    args = args.first(1);
+  if (is({"timestamp", "timestamptz"}) && args.size() == 2)
+    return round_time(terms, TH_TRY(cast(terms, type, args.first(1))), TH_TRY(whole_number(terms, args[1], 6, what)));
   if (args.size() != 1) return unsupported(what + " with a size");
   if (is({"int2", "int4", "int8", "oid", "hugeint"})) {
     const bool is_float = terms.type(args[0]).kind == Kind::real;
@@ -101,6 +113,7 @@ Result<TermId> cast(Terms& terms, const std::string& type, Args args) {
   }
   if (is({"float4"})) return terms.call(Function::to_float4, {TH_TRY(cast(terms, "float8", args))}, what);
   if (is({"date"})) return date_of(terms, TH_TRY(parsed(terms, args[0], {Kind::date}, what)));
+  if (is({"time"})) return time_of_day(terms, TH_TRY(parsed(terms, args[0], {Kind::time_of_day}, what)));
   const Type wanted{is({"float8", "double"}) ? Kind::real
                     : is({"timestamptz"})    ? Kind::time
                     : is({"timestamp"})      ? terms.local_type().kind

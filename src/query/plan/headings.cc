@@ -22,12 +22,13 @@ std::optional<std::string> own_name_of(const Syntax& value) {
 Heading::Sort sort_of(Type type) {
   using enum Heading::Sort;
   if (type.kind == Kind::exact) return type.scale == 0 ? int64 : decimal;
-  return type.is_float()               ? float64
-         : type.kind == Kind::boolean  ? boolean
-         : type.kind == Kind::date     ? date
-         : type.is_time()              ? timestamp
-         : type.kind == Kind::interval ? interval
-                                       : string;
+  return type.is_float()                  ? float64
+         : type.kind == Kind::boolean     ? boolean
+         : type.kind == Kind::date        ? date
+         : type.is_time()                 ? timestamp
+         : type.kind == Kind::interval    ? interval
+         : type.kind == Kind::time_of_day ? time
+                                          : string;
 }
 
 // The same integer, by way of one that passes 64 bits where this passes 32.
@@ -41,12 +42,13 @@ Result<TermId> checked_for_32_bits(Terms& terms, TermId id) {
 
 Oid oid_of(Type type) {
   if (type == kVector) return oid::kInt2Vector;
+  if (type == kOids) return find_pg_type(oid::kOid)->array;
   if (is_array(type)) return find_pg_type(oid_of(element_of(type)))->array;
   if (type == kJson) return oid::kJson;
   if (type.kind == Kind::local_time) return oid::kTimestamp;
   // In the order of Heading::Sort.
-  constexpr std::array kOids{oid::kInt4, oid::kInt8,        oid::kNumeric, oid::kFloat8,  oid::kBool,
-                             oid::kText, oid::kTimestampTz, oid::kDate,    oid::kInterval};
+  constexpr std::array kOids{oid::kInt4, oid::kInt8,        oid::kNumeric, oid::kFloat8,   oid::kBool,
+                             oid::kText, oid::kTimestampTz, oid::kDate,    oid::kInterval, oid::kTime};
   return kOids.at(std::to_underlying(sort_of(type)));
 }
 

@@ -161,6 +161,8 @@ class HostJoins {
     const TermIds lookups = lookups_in(context_, block_);
     const auto is_dependent = [this](TermId id) { return context_.lookups.at(id).dependent != nullptr; };
     if (!has_joins(context_, block_) || block_.certain || std::ranges::any_of(lookups, is_dependent) ||
+        std::ranges::any_of(block_.sources,
+                            [](const Source& one) { return one.recursion != 0 && one.branches.empty(); }) ||
         std::ranges::any_of(block_.sources, std::bind_front(is_lateral, std::cref(context_))))
       return {};
     prepare(*find(target));

@@ -213,7 +213,9 @@ Result<std::size_t> Joins::narrow(Side& side, std::size_t most) {
     if (!pair) continue;
     auto [own, theirs] = sole_side_of(pair->first) == &side ? *pair : std::pair(pair->second, pair->first);
     Side* const other = sole_side_of(theirs);
-    if (sole_side_of(own) != &side || other == nullptr || !other->flow || other->source->is_left) continue;
+    if (sole_side_of(own) != &side || other == nullptr || !other->flow || other->source->is_left ||
+        other->flow->tree->open != 0)
+      continue;
     if (most == kMostPassedKeys && (terms_[own].op != Op::input || turn_of(*other) >= Turn::whole)) continue;
     if (const Relation* const rows = context_.surroundings.rows_of(other->flow->tree))
       other->flow->tree = make_tree(*rows);

@@ -42,6 +42,9 @@ Result<ExpressionBinder::Items> ExpressionBinder::bind_items(const Syntax& array
     std::vector<Constant> items = TH_TRY(constants_of(context_, bare.number));
     if (context_.text.is_array(bare.number)) return items;
     if (items.size() != 1 || items[0].type != kText) return bad_sql("ANY and ALL take an array or a subquery");
+    const auto* const cast = std::ranges::find(kPgTypes, array.name, &PgType::name);
+    if (items[0].parameter != 0 && &bare != &array && cast != kPgTypes.end())
+      context_.cast_parameters[items[0].parameter] = cast->array;
     if (items[0].parameter != 0) items[0] = TH_TRY(terms_.read(items[0], array_of(subject)));
     return elements_of(context_, items[0]);
   }

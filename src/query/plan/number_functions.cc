@@ -1,5 +1,6 @@
 #include <numbers>
 
+#include "query/plan/array_terms.h"
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
 #include "query/sql/refusal.h"
@@ -74,9 +75,36 @@ Result<TermId> shift(const Invocation& call) {
   return terms.round(TH_TRY(terms.arithmetic('/', number, factor)), Rounding::down, 0);
 }
 
+Result<TermId> convert_angle(const Invocation& call) {
+  const TermId degree = TH_TRY(call.terms.constant({{Kind::real}, cell_of(std::numbers::pi / 180)}));
+  return call.terms.arithmetic(call.name == "radians" ? '*' : '/', call.args[0], degree);
+}
+
+Result<TermId> atan(const Invocation& call) {
+  return call.terms.call(Function::atan2, {call.args[0], TH_TRY(call.terms.integer(1))}, call.name);
+}
+
+// How many of an array's bounds it has reached.
+Result<TermId> bucket_by_bounds(const Invocation& call) {
+  Terms& terms = call.terms;
+  const Constant array = terms.constant_at(TH_TRY(as_array(terms, call.args[1], call.name, terms.type(call.args[0]))))
+                             .value_or(Constant());
+  if (!array.value) return bad_sql("width_bucket takes constant bounds");
+  TermId count = TH_TRY(terms.integer(0));
+  for (const std::optional<std::string>& text : read_elements(array.text).value_or(Elements())) {
+    if (!text) return bad_sql("width_bucket takes no null as a bound");
+    const TermId bound = TH_TRY(terms.constant(TH_TRY(terms.read({kText, 0, *text}, element_of(array.type)))));
+    count = TH_TRY(
+        terms.arithmetic('+', count, TH_TRY(terms.retype(TH_TRY(terms.compare(">=", call.args[0], bound)), Type()))));
+  }
+  return count;
+}
+
 Result<TermId> width_bucket(const Invocation& call) {
   Terms& terms = call.terms;
   TH_TRY(terms.needs_upgrade(call.name));
+  if (call.args.size() == 2) return bucket_by_bounds(call);
+  if (call.args.size() == 3) return bad_sql("width_bucket cannot take 3 arguments");
   const auto [value, low, high, count] = std::tuple(call.args[0], call.args[1], call.args[2], call.args[3]);
   const std::int64_t buckets = TH_TRY(whole_number(terms, count, INT32_MAX, "the number of buckets"));
   if (buckets == 0 || terms.constant_at(TH_TRY(terms.compare("<", low, high))).value_or(Constant()).value != 1)
@@ -100,7 +128,7 @@ constexpr std::array kBuiltins{
     Builtin{"|", 2, 2, plain_call<Function::bit_or>},
     Builtin{"<< >>", 2, 2, shift},
     Builtin{"div", 2, 2, div},
-    Builtin{"width_bucket", 4, 4, width_bucket},
+    Builtin{"width_bucket", 2, 4, width_bucket},
     Builtin{"sqrt", 1, 1, plain_call<Function::sqrt>},
     Builtin{"cbrt", 1, 1, plain_call<Function::cbrt>},
     Builtin{"exp", 1, 1, plain_call<Function::exp>},
@@ -109,6 +137,14 @@ constexpr std::array kBuiltins{
     Builtin{"log10", 1, 1, log},
     Builtin{"log2", 1, 1, plain_call<Function::log2>},
     Builtin{"power pow ^", 2, 2, plain_call<Function::power>},
+    Builtin{"sin", 1, 1, plain_call<Function::sin>},
+    Builtin{"cos", 1, 1, plain_call<Function::cos>},
+    Builtin{"tan", 1, 1, plain_call<Function::tan>},
+    Builtin{"asin", 1, 1, plain_call<Function::asin>},
+    Builtin{"acos", 1, 1, plain_call<Function::acos>},
+    Builtin{"atan", 1, 1, atan},
+    Builtin{"atan2", 2, 2, plain_call<Function::atan2>},
+    Builtin{"radians degrees", 1, 1, convert_angle},
     Builtin{"pi", 0, 0,
             [](const Invocation& call) { return call.terms.constant({{Kind::real}, cell_of(std::numbers::pi)}); }},
 };

@@ -125,11 +125,13 @@ bool lists_rows(const Block& block) {
 
 }  // namespace
 
-Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level) {
+Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level,
+                       std::uint64_t most_rows) {
   const Session* const session = surroundings.session();
   const absl::TimeZone zone = TH_TRY(find_zone(session != nullptr ? session->setting("TimeZone").value_or("") : "UTC"));
   Context context(statement.text, surroundings, now_us, level, zone);
   Block block = TH_TRY(bind_select(context, *statement.parsed->select));
+  block.limit = std::min(block.limit, most_rows);
   QueryPlan plan{.lists_rows = lists_rows(block)};
   std::vector<TermId> checked;
   for (Block::Output output : block.outputs) {
@@ -140,6 +142,7 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
   for (const auto [number, type] : context.terms.parameter_types())
     plan.parameter_types[number] =
         type == Type() && context.short_parameters.contains(number) ? oid::kInt4 : oid_of(type);
+  for (const auto [number, type] : context.cast_parameters) plan.parameter_types[number] = type;
   return plan;
 }
 

@@ -4,6 +4,7 @@
 #include "query/plan/binder.h"
 #include "query/plan/dependent.h"
 #include "query/plan/derived.h"
+#include "query/plan/recursion.h"
 #include "query/plan/series.h"
 #include "query/plan/windows.h"
 #include "query/sql/refusal.h"
@@ -24,7 +25,10 @@ class SourceBinder {
   Result<> add(const From& from, bool is_alone) {
     if (from.join == From::Join::comma) first_joined_ = scope_.tables();
     const std::size_t first_own = scope_.tables();
-    TH_TRY(from.function ? add_function(from) : from.selects.empty() ? add_table(from) : add_selects(from, is_alone));
+    TH_TRY(from.function           ? add_function(from)
+           : !from.selects.empty() ? add_selects(from, is_alone)
+           : from.recursion != 0   ? add_last_step(from)
+                                   : add_table(from));
     const std::vector<TermId> on = TH_TRY(bind_conditions(from, first_own));
     std::ranges::copy(on, std::back_inserter(is_left(from) ? block_.sources.back().on : block_.where));
     return {};
@@ -114,7 +118,8 @@ class SourceBinder {
     };
     if (table.memory != nullptr) {
       for (std::size_t at = 0; const std::string& name : table.memory->names)
-        add_column(name, table.memory->rows[at++].type, /*nullable=*/true, {.bits = 32});
+        add_column(name, table.memory->rows[at++].type, /*nullable=*/true,
+                   {.is_oid = name.ends_with("id"), .bits = 32});
       return name_columns(from, std::move(names));
     }
     for (const Column& column : table.schema->columns) {
@@ -125,6 +130,15 @@ class SourceBinder {
                   .bits = column.type == ColumnType::int32 ? 32 : 64});
     }
     return name_columns(from, std::move(names), table.schema);
+  }
+
+  Result<> add_last_step(const From& from) {
+    std::vector<std::string> written;
+    Source& source = block_.sources.emplace_back(TH_TRY(last_step_source(context_, from.recursion, written)));
+    source.is_left = is_left(from);
+    Names names;
+    for (std::string& name : written) names.push_back({std::move(name), source.columns[names.size()]});
+    return name_columns(from, std::move(names));
   }
 
   // Any that is no series gives one row.
@@ -153,6 +167,7 @@ class SourceBinder {
 
   Result<std::vector<Block>> bind_branches(const From& from, Outside& outside) {
     const bool has_outside = from.is_lateral || (scope_.has_outside() && !from.is_named);
+    if (from.recursion != 0) return bind_recursion(context_, from, has_outside ? &outside : nullptr);
     std::vector<Block> branches;
     for (const auto& select : from.selects)
       branches.push_back(TH_TRY(bind_select(context_, *select, has_outside ? &outside : nullptr)));
@@ -182,6 +197,7 @@ class SourceBinder {
         TH_TRY(outside.domain() ? dependent_source(context_, std::move(branches), *outside.domain(), is_left(from))
                                 : derived_source(context_, std::move(branches), is_left(from))));
     source.operation = from.operation;
+    source.recursion = from.recursion;
     return name_outputs(from, outputs, source.columns);
   }
 

@@ -1,5 +1,7 @@
 #include "query/plan/terms.h"
 
+#include <absl/strings/ascii.h>
+
 #include "ingest/formats/bad_input.h"
 #include "query/plan/time_arithmetic.h"
 #include "query/run/calendar.h"
@@ -50,6 +52,14 @@ std::pair<Int128, Int128> place_of(const Constant& constant, Type type) {
   return {value, value};
 }
 
+// A word such as `today` as the time that it means.
+std::string spelled_out(std::string time, absl::Time now, absl::TimeZone zone) {
+  const std::string word = absl::AsciiStrToLower(time);
+  if (word == "now") return absl::FormatTime("%Y-%m-%d %H:%M:%E6S%Ez", now, zone);
+  if (word != "today" && word != "yesterday" && word != "tomorrow") return time;
+  return absl::FormatCivilTime(absl::ToCivilDay(now, zone) + (word == "today" ? 0 : word == "tomorrow" ? 1 : -1));
+}
+
 }  // namespace
 
 std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
@@ -60,7 +70,8 @@ std::unexpected<Error> months_only_as_constants() {
   return unsupported("an interval of months or years that is not a constant added to a time");
 }
 
-Terms::Terms(Level level, absl::TimeZone zone) : level_(level), zone_(zone) {
+Terms::Terms(Level level, absl::TimeZone zone, std::int64_t now_us)
+    : level_(level), zone_(zone), now_(absl::FromUnixMicros(now_us)) {
   if (zone != absl::UTCTimeZone()) transitions_ = transitions_of(zone);
   if (transitions_.size() == 1 && zone.At(absl::UnixEpoch()).offset == 0) transitions_.clear();
 }
@@ -174,6 +185,7 @@ Result<Constant> Terms::read(Constant constant, Type type) const {
     if (!text) return bad_sql("{} is not {}, such as '{{1,2}}'", quoted_text(constant.text), name_of(type));
     return Constant{.type = type, .value = 0, .text = *std::move(text), .parameter = constant.parameter};
   }
+  if (type.is_time() && constant.type == kText) constant.text = spelled_out(std::move(constant.text), now_, zone_);
   if (constant.parameter == 0 || type.kind == Kind::unknown) return read_as(std::move(constant), type.kind, zone_);
   if (type.kind == Kind::quotient || type.scale != 0) type = kAnyNumber;
   parameter_types_.emplace(constant.parameter, type);

@@ -28,7 +28,7 @@ class Terms {
   static constexpr Type kAnyNumber{Kind::exact, 3};
 
   // `zone` is the session's.
-  Terms(Level level, absl::TimeZone zone);
+  Terms(Level level, absl::TimeZone zone, std::int64_t now_us);
 
   // Until the next is made.
   const Term& operator[](TermId id) const { return terms_[id]; }
@@ -106,6 +106,7 @@ class Terms {
 
   Level level_;
   absl::TimeZone zone_;
+  absl::Time now_;
   Transitions transitions_;
   std::vector<Term> terms_;
   std::vector<Facts> facts_;

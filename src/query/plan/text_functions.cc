@@ -1,5 +1,7 @@
 #include <absl/strings/ascii.h>
+#include <re2/re2.h>
 
+#include "query/plan/array_terms.h"
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
 #include "query/sql/refusal.h"
@@ -31,11 +33,6 @@ Result<TermId> trim(const Invocation& call) {
 
 Result<TermId> pad(const Invocation& call) {
   return call.terms.call(call.name == "lpad" ? Function::lpad : Function::rpad, TH_TRY(with_space(call, 2)), call.name);
-}
-
-Result<TermId> substring(const Invocation& call) {
-  const TermId count = call.args.size() == 3 ? call.args[2] : TH_TRY(call.terms.integer(INT32_MAX));
-  return call.terms.call(Function::substring, {call.args[0], call.args[1], count}, call.name);
 }
 
 Result<TermId> contains(const Invocation& call) {
@@ -79,6 +76,72 @@ Result<TermId> matches(const Invocation& call) {
 Result<TermId> regexp_extract(const Invocation& call) {
   const std::int64_t group = call.args.size() < 3 ? 0 : TH_TRY(whole_number(call.terms, call.args[2], 9, "a group"));
   return by_expression(call, Function::regexp_extract, fmt::format("\\{}", group), 3);
+}
+
+// The groups of the first match, or all of it if the expression has none. One that has no part in a match is null.
+Result<std::vector<TermId>> groups_of(const Invocation& call) {
+  Terms& terms = call.terms;
+  const re2::RE2 expression(TH_TRY(pattern_at(terms, call.args[1], call.name)), re2::RE2::Quiet);
+  const int count = std::max(expression.NumberOfCapturingGroups(), 0);
+  if (count > 9) return unsupported(call.name + " with over nine groups");
+  std::vector<TermId> groups;
+  for (int group = std::min(count, 1); group <= count; ++group) {
+    const std::string name = fmt::format("\\{}", group);
+    const TermId is_there = TH_TRY(by_expression(call, Function::matches, name, 2));
+    groups.push_back(TH_TRY(
+        terms.choose(is_there, TH_TRY(by_expression(call, Function::regexp_extract, name, 2)), TH_TRY(terms.null()))));
+  }
+  return groups;
+}
+
+Result<TermId> regexp_match(const Invocation& call) {
+  Terms& terms = call.terms;
+  const TermId groups = TH_TRY(make_array(terms, TH_TRY(groups_of(call))));
+  return terms.choose(TH_TRY(by_expression(call, Function::matches, "", 2)), groups, TH_TRY(terms.null()));
+}
+
+Result<TermId> substring(const Invocation& call) {
+  const Constant second = call.terms.constant_at(call.args[1]).value_or(Constant());
+  const bool is_place = second.type != kText || second.parameter != 0 || call.terms.read(second, Type());
+  if (!is_place && call.args.size() == 2 && call.name == "substring") return TH_TRY(groups_of(call))[0];
+  const TermId count = call.args.size() == 3 ? call.args[2] : TH_TRY(call.terms.integer(INT32_MAX));
+  return call.terms.call(Function::substring, {call.args[0], call.args[1], count}, call.name);
+}
+
+Result<TermId> overlay(const Invocation& call) {
+  Terms& terms = call.terms;
+  const TermId start = TH_TRY(terms.convert(call.args[2], Type(), call.name));
+  const TermId count =
+      call.args.size() == 4 ? call.args[3] : TH_TRY(terms.call(Function::length, {call.args[1]}, call.name));
+  // Both have no result before the first place.
+  const auto from_one = [&](TermId place) -> Result<TermId> {
+    return terms.call(Function::whole_quotient,
+                      {place, TH_TRY(terms.retype(TH_TRY(terms.within(place, 1, kUnbounded)), Type()))}, call.name);
+  };
+  const TermId before = TH_TRY(terms.arithmetic('-', TH_TRY(from_one(start)), TH_TRY(terms.integer(1))));
+  const TermId after = TH_TRY(from_one(TH_TRY(terms.arithmetic('+', start, count))));
+  return concatenated(
+      terms, std::array{TH_TRY(terms.call(Function::left, {call.args[0], before}, call.name)), call.args[1],
+                        TH_TRY(terms.call(Function::substring, {call.args[0], after, TH_TRY(terms.integer(INT32_MAX))},
+                                          call.name))});
+}
+
+// The grammar turns SIMILAR TO into ~ with this.
+Result<TermId> similar_to_expression(const Invocation& call) {
+  std::string expression = "(?s)^(?:";
+  bool is_in_class = false;
+  bool is_escaped = false;
+  for (const char each : TH_TRY(pattern_at(call.terms, call.args[0], "SIMILAR TO"))) {
+    const bool is_plain = std::exchange(is_escaped, !is_escaped && each == '\\');
+    if (!is_plain) is_in_class = each == '[' || (is_in_class && each != ']');
+    if (is_plain || is_in_class) {
+      expression += each;
+    } else {
+      if (std::string_view(".^$").contains(each)) expression += '\\';
+      expression += each == '%' ? ".*" : std::string(1, each == '_' ? '.' : each);
+    }
+  }
+  return text_constant(call.terms, expression + ")$");
 }
 
 Result<TermId> regexp_replace(const Invocation& call) {
@@ -131,6 +194,12 @@ Result<TermId> format(const Invocation& call) {
 
 constexpr std::array kBuiltins{
     Builtin{"format", 1, SIZE_MAX, format},
+    Builtin{"initcap", 1, 1, plain_call<Function::initcap>},
+    Builtin{"ascii", 1, 1, plain_call<Function::code_point>},
+    Builtin{"chr", 1, 1, plain_call<Function::character>},
+    Builtin{"overlay", 3, 4, overlay},
+    Builtin{"regexp_match", 2, 3, regexp_match},
+    Builtin{"similar_to_escape", 1, 1, similar_to_expression},
     Builtin{"md5", 1, 1, plain_call<Function::md5>},
     Builtin{"translate", 3, 3, plain_call<Function::translate>},
     Builtin{"quote_ident", 1, 1, plain_call<Function::quote_ident>},
@@ -177,13 +246,16 @@ Result<TermId> like(Terms& terms, std::span<const TermId> args, bool ignores_cas
   TermId subject = TH_TRY(terms.convert(args[0], {Kind::text}, "LIKE"));
   const TermId pattern = ignores_case ? TH_TRY(terms.call(Function::lower, {args[1]}, "ILIKE")) : args[1];
   if (ignores_case) subject = TH_TRY(terms.call(Function::lower, {subject}, "ILIKE"));
-  std::string written = TH_TRY(pattern_at(terms, pattern, "LIKE"));
   const std::string escape = args.size() == 3 ? TH_TRY(text_at(terms, args[2], "ESCAPE")) : "";
+  if (escape.size() > 1 || (!escape.empty() && !absl::ascii_ispunct(escape[0])))
+    return unsupported("an ESCAPE that is not one punctuation mark");
+  if (!terms.constant_at(pattern))
+    return terms.call(Function::is_like, {subject, pattern, TH_TRY(text_constant(terms, escape))},
+                      "LIKE with a column as its pattern");
+  std::string written = TH_TRY(pattern_at(terms, pattern, "LIKE"));
   // Databases disagree on whether it escapes.
   if (args.size() == 2 && written.contains('\\'))
     return unsupported("a backslash in the pattern of LIKE, without ESCAPE,");
-  if (escape.size() > 1 || (!escape.empty() && !absl::ascii_ispunct(escape[0])))
-    return unsupported("an ESCAPE that is not one punctuation mark");
   if (escape.empty() || !written.contains(escape))
     return terms.add({.op = Op::like, .type = {Kind::boolean}, .args = {subject}, .texts = {std::move(written)}});
   return terms.call(Function::matches, {subject}, "ESCAPE",

@@ -90,6 +90,18 @@ Result<TermId> read_after(Terms& terms, char sign, TermId a, TermId b) {
 
 }  // namespace
 
+Result<TermId> shift_by_multiple(Terms& terms, char sign, TermId time, TermId count, TermId interval) {
+  const std::string_view what(&sign, 1);
+  const auto [months, rest] = TH_TRY(parts_of(terms, interval));
+  if (terms.constant_at(rest).value_or(Constant()).value != 0) return months_only_as_constants();
+  time = TH_TRY(terms.time(time, what));
+  const Type type = terms.type(time).kind == Kind::time ? Type{Kind::time} : terms.local_type();
+  count = TH_TRY(terms.arithmetic('*', count, TH_TRY(terms.integer(sign == '+' ? months : -months))));
+  const TermId local = TH_TRY(terms.call(Function::add_months, {TH_TRY(terms.local(time, what)), count},
+                                         "adding months", {.type = terms.local_type()}));
+  return terms.convert(local, type, what);
+}
+
 Result<TermId> time_arithmetic(Terms& terms, char sign, TermId a, TermId b) {
   const std::string_view what(&sign, 1);
   if ((sign == '*' && terms.type(b) == kInterval) ||

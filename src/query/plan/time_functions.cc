@@ -3,10 +3,12 @@
 #include <absl/strings/strip.h>
 #include <re2/re2.h>
 
+#include "base/contains.h"
 #include "ingest/formats/bad_input.h"
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
 #include "query/run/calendar.h"
+#include "query/run/number_text.h"
 #include "query/run/time_text.h"
 #include "query/sql/refusal.h"
 
@@ -112,7 +114,11 @@ Result<TermId> extract(const Invocation& call) {
   std::string unit(absl::StripSuffix(absl::AsciiStrToLower(written), "s"));
   if (unit == "dayofweek" || unit == "dayofyear") unit = unit == "dayofweek" ? "dow" : "doy";
   const bool is_interval = terms.type(call.args.back()) == kInterval;
-  TermId time = is_interval ? call.args.back() : TH_TRY(terms.time(call.args.back(), "extract"));
+  TermId time = call.args.back();
+  if (terms.type(time).kind == Kind::time_of_day &&
+      contains(std::array<std::string_view, 4>{"hour", "minute", "second", "epoch"}, unit))
+    time = TH_TRY(terms.retype(time, terms.local_type()));
+  if (!is_interval) time = TH_TRY(terms.time(time, "extract"));
   if (unit == "epoch") return terms.retype(time, kSeconds);
   if (is_interval) return part_of_interval(terms, unit, time);
   time = TH_TRY(terms.local(time, "extract"));
@@ -168,13 +174,68 @@ Result<TermId> part_of_age(const Invocation& call) {
   return width.months == 1 ? terms.arithmetic('%', periods, TH_TRY(terms.integer(12))) : periods;
 }
 
-// Only for the patterns that a cast reads too.
+// Of a year, a month, a day, hours, minutes and seconds.
+Result<TermId> local_time_of(Terms& terms, std::span<const TermId> parts, const std::string& what) {
+  TermId time = TH_TRY(terms.call(Function::make_date, {parts.begin(), parts.begin() + 3}, what));
+  for (std::int64_t unit_us = kHourUs; const TermId part : parts.subspan(3)) {
+    // A part beyond its range is divided by zero.
+    const TermId fits = TH_TRY(terms.compare("<", part, TH_TRY(terms.integer(unit_us == kHourUs ? 24 : 60))));
+    const TermId is_sound =
+        TH_TRY(terms.join(Op::all, fits, TH_TRY(terms.compare(">=", part, TH_TRY(terms.integer(0))))));
+    const TermId one = TH_TRY(
+        terms.call(Function::whole_quotient, {TH_TRY(terms.integer(1)), TH_TRY(terms.retype(is_sound, Type()))}, what));
+    const TermId length = TH_TRY(
+        terms.arithmetic('*', TH_TRY(terms.constant({kInterval, unit_us})), TH_TRY(terms.arithmetic('*', part, one))));
+    time = TH_TRY(terms.arithmetic('+', time, length));
+    unit_us /= 60;
+  }
+  return time;
+}
+
+Result<TermId> make_timestamp(const Invocation& call) {
+  const TermId time = TH_TRY(local_time_of(call.terms, call.args, call.name));
+  return call.name == "make_timestamp" ? time : call.terms.convert(time, kTime, call.name);
+}
+
+// A pattern of numbers in any order, such as DD/MM/YYYY HH24:MI.
+Result<TermId> from_numbers(const Invocation& call, std::string_view pattern) {
+  constexpr std::array<std::string_view, 6> kFields{"YYYY", "MM", "DD", "HH24", "MI", "SS"};
+  Terms& terms = call.terms;
+  std::string expression = "^";
+  std::array<int, kFields.size()> groups{};
+  for (int group = 0; !pattern.empty();) {
+    const auto* const field = std::ranges::find_if(kFields, [&](auto name) { return pattern.starts_with(name); });
+    if (field != kFields.end() && groups[field - kFields.begin()] == 0) {
+      groups[field - kFields.begin()] = ++group;
+      expression += field == kFields.begin() ? R"((\d{4}))" : R"((\d\d?))";
+      pattern.remove_prefix(field->size());
+      continue;
+    }
+    if (!std::string_view(" -/.:").contains(pattern[0]))
+      return unsupported(fmt::format("the pattern of {} at {}", call.name, quoted_text(pattern)));
+    expression += "[ -/:]";
+    pattern.remove_prefix(1);
+  }
+  if (groups[0] == 0) return unsupported(call.name + " without YYYY");
+  std::vector<TermId> parts;
+  for (const int group : std::span(groups).first(call.name == "to_date" ? 3 : groups.size())) {
+    const Term extracted{.texts = {expression, fmt::format("\\{}", group)}};
+    parts.push_back(
+        group == 0
+            ? TH_TRY(terms.integer(parts.size() < 3 ? 1 : 0))
+            : TH_TRY(terms.call(Function::from_text,
+                                {TH_TRY(terms.call(Function::regexp_extract, {call.args[0]}, call.name, extracted))},
+                                call.name)));
+  }
+  const TermId time = TH_TRY(local_time_of(terms, parts, call.name));
+  return call.name == "to_date" ? time : terms.convert(time, kTime, call.name);
+}
+
 Result<TermId> from_pattern(const Invocation& call) {
   static const re2::LazyRE2 kIso{R"((?i)YYYY-MM-DD(( |"T")HH24:MI(:SS(\.(US|FF6))?)?)?)"};
   Terms& terms = call.terms;
   const std::string pattern = TH_TRY(text_at(terms, call.args[1], "a pattern", "YYYY-MM-DD"));
-  if (!re2::RE2::FullMatch(pattern, *kIso))
-    return unsupported(call.name + " with a pattern unlike 'YYYY-MM-DD HH24:MI:SS.US'");
+  if (!re2::RE2::FullMatch(pattern, *kIso)) return from_numbers(call, absl::AsciiStrToUpper(pattern));
   // What follows the pattern's end is passed over. Each field has as many characters as its name, but these two.
   const std::size_t size = absl::StrReplaceAll(absl::AsciiStrToUpper(pattern),
                                                {{"HH24", "HH"}, {"\"", ""}, {"US", "123456"}, {"FF6", "123456"}})
@@ -193,10 +254,20 @@ Result<TermId> to_timestamp(const Invocation& call) {
   return terms.retype(TH_TRY(terms.to_exact(seconds, kSeconds.scale)), kTime);
 }
 
+Result<TermId> format_number(const Invocation& call) {
+  Terms& terms = call.terms;
+  const std::string pattern = TH_TRY(text_at(terms, call.args[1], "a pattern", "9"));
+  const int digits = digits_after_the_point(pattern).value_or(INT_MAX);
+  if (digits > Terms::kMostCellDigits) return unsupported("to_char of a number with a pattern unlike 'FM$999,990.00'");
+  const TermId rounded = TH_TRY(terms.to_exact(TH_TRY(terms.as_quotient_if_float(call.args[0])), digits));
+  return terms.call(Function::format_number, {TH_TRY(to_text(terms, rounded)), TH_TRY(text_constant(terms, pattern))},
+                    call.name);
+}
+
 // Neighbouring rows mostly have one bucket, whose text is then made once.
 Result<TermId> format(const Invocation& call) {
   Terms& terms = call.terms;
-  if (terms.type(call.args[0]).is_number()) return unsupported(call.name + " of a number");
+  if (terms.type(call.args[0]).is_number() && call.name == "to_char") return format_number(call);
   const std::string pattern = call.args.size() == 2    ? TH_TRY(text_at(terms, call.args[1], "a pattern"))
                               : call.name == "dayname" ? "%A"
                                                        : "%B";
@@ -224,6 +295,7 @@ constexpr std::array kBuiltins{
     Builtin{"current_date today", 0, 0, today},
     Builtin{"date", 1, 1, [](const Invocation& call) { return date_of(call.terms, call.args[0]); }},
     Builtin{"make_date", 3, 3, plain_call<Function::make_date>},
+    Builtin{"make_timestamp make_timestamptz", 6, 6, make_timestamp},
     Builtin{"to_timestamp", 1, 2, to_timestamp},
     Builtin{"to_date", 2, 2, from_pattern},
     Builtin{"date_trunc", 2, 3, date_trunc},
@@ -242,6 +314,25 @@ constexpr std::array kBuiltins{
 }  // namespace
 
 std::span<const Builtin> time_functions() { return kBuiltins; }
+
+Result<TermId> time_of_day(Terms& terms, TermId time) {
+  constexpr std::string_view kWhat = "a cast to time";
+  if (!terms.type(time).is_time()) return terms.convert(time, {Kind::time_of_day}, kWhat);
+  TH_TRY(terms.needs_upgrade(kWhat));
+  time = TH_TRY(terms.local(time, kWhat));
+  return terms.add({.op = Op::subtract, .type = {Kind::time_of_day}, .args = {time, TH_TRY(date_of(terms, time))}});
+}
+
+Result<TermId> round_time(Terms& terms, TermId time, std::int64_t digits) {
+  const Int128 unit_us = power_of_ten(kSeconds.scale - static_cast<int>(digits));
+  if (unit_us == 1) return time;
+  // As in PostgreSQL, a half goes away from the year 2000.
+  const TermId half = TH_TRY(terms.choose(TH_TRY(terms.within(time, kMondayUs - 2 * kDayUs, kUnbounded)),
+                                          TH_TRY(terms.constant({kInterval, unit_us / 2})),
+                                          TH_TRY(terms.constant({kInterval, unit_us / 2 - 1}))));
+  const TermId later = TH_TRY(terms.arithmetic('+', time, half));
+  return bucket(terms, {kInterval, unit_us}, later, terms.type(time));
+}
 
 Result<TermId> date_of(Terms& terms, TermId time) {
   time = TH_TRY(terms.reread(time, {Kind::date}));

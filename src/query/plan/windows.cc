@@ -176,8 +176,8 @@ Result<TermId> bind_window(Context& context, ExpressionBinder& binder, const Syn
 }
 
 Result<TermId> row_number_term(Context& context, Owner select, std::vector<TermId> partitions,
-                               std::vector<SortTerm> sorts) {
-  return add_window(context, {select, std::move(partitions), std::move(sorts)}, Type(), /*nullable=*/false,
+                               std::vector<SortTerm> sorts, WindowFunction function) {
+  return add_window(context, {select, std::move(partitions), std::move(sorts), {function}}, Type(), /*nullable=*/false,
                     bits_of(Fold::count, 0));
 }
 

@@ -8,7 +8,7 @@ namespace th::query {
 // `place` is that of its arguments, and `select` the owner of its SELECT's windows.
 Result<TermId> bind_window(Context& context, ExpressionBinder& binder, const Syntax& call, Place place, Owner select);
 Result<TermId> row_number_term(Context& context, Owner select, std::vector<TermId> partitions,
-                               std::vector<SortTerm> sorts);
+                               std::vector<SortTerm> sorts, WindowFunction function = WindowFunction::row_number);
 
 // Those that the coordinator computes for the block.
 std::vector<TermId> windows_of(const Context& context, const Block& block);

@@ -22,6 +22,7 @@ inline constexpr Oid kFloat4 = 700;
 inline constexpr Oid kFloat8 = 701;
 inline constexpr Oid kUnknown = 705;
 inline constexpr Oid kDate = 1082;
+inline constexpr Oid kTime = 1083;
 inline constexpr Oid kTimestamp = 1114;
 inline constexpr Oid kTimestampTz = 1184;
 inline constexpr Oid kInterval = 1186;
@@ -57,7 +58,7 @@ inline constexpr std::array kPgTypes{
     PgType{1042, "bpchar", -1, 'S', 1014, "character"},
     PgType{1043, "varchar", -1, 'S', 1015, "character varying"},
     PgType{oid::kDate, "date", 4, 'D', 1182},
-    PgType{1083, "time", 8, 'D', 1183, "time without time zone"},
+    PgType{oid::kTime, "time", 8, 'D', 1183, "time without time zone"},
     PgType{oid::kTimestamp, "timestamp", 8, 'D', 1115, "timestamp without time zone"},
     PgType{oid::kTimestampTz, "timestamptz", 8, 'D', 1185, "timestamp with time zone"},
     PgType{oid::kInterval, "interval", 16, 'T', 1187},

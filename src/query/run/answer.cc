@@ -5,7 +5,6 @@
 #include "ingest/formats/cell_text.h"
 #include "ingest/formats/timestamps.h"
 #include "query/run/arrays.h"
-#include "query/run/time_text.h"
 
 namespace th::query {
 namespace {
@@ -20,8 +19,8 @@ void append_cell(std::string& out, Int128 value, Type type) {
     const double number = real_of(printable(value, type));
     return append_json(out, {.type = ColumnType::float64}, std::isfinite(number) ? number : Value());
   }
-  if (type.kind == Kind::interval) {
-    append_interval(out += '"', value);
+  if (type.kind == Kind::interval || type.kind == Kind::time_of_day) {
+    append_as_text(out += '"', value, type);
     return void(out += '"');
   }
   if (type.kind != Kind::date) return append_json(out, {.type = ColumnType::timestamp}, narrow);
@@ -65,8 +64,8 @@ std::vector<std::string> distinct_names(std::span<const Heading> headings) {
 }  // namespace
 
 std::string Heading::type_name() const {
-  constexpr std::array kNames{"int32",  "int64",     "decimal", "float64", "bool",
-                              "string", "timestamp", "date",    "interval"};
+  constexpr std::array kNames{"int32",  "int64",     "decimal", "float64",  "bool",
+                              "string", "timestamp", "date",    "interval", "time"};
   if (!array_type.empty()) return array_type;
   return sort == Sort::decimal ? fmt::format("decimal({},{})", precision, scale) : kNames.at(std::to_underlying(sort));
 }

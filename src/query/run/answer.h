@@ -7,7 +7,7 @@ namespace th::query {
 
 // What a client is told of a column. Every value fits its type.
 struct Heading {
-  enum class Sort : std::uint8_t { int32, int64, decimal, float64, boolean, string, timestamp, date, interval };
+  enum class Sort : std::uint8_t { int32, int64, decimal, float64, boolean, string, timestamp, date, interval, time };
 
   std::string name;
   Sort sort = Sort::string;

@@ -65,7 +65,7 @@ Type array_of(Type element) {
 Type element_of(Type array) {
   if (array.scale >= kArraysByScale)
     return {Kind::exact, static_cast<std::uint8_t>(std::min(array.scale - kArraysByScale, kMostDigits))};
-  const int kind = std::clamp<int>(array.scale - kArraysByKind, 0, std::to_underlying(Kind::local_time));
+  const int kind = std::clamp<int>(array.scale - kArraysByKind, 0, std::to_underlying(Kind::time_of_day));
   return {static_cast<Kind>(kind)};
 }
 
@@ -111,6 +111,7 @@ void append_as_text(std::string& out, Int128 cell, Type type) {
   if (type.kind == Kind::date) return append_date(out, static_cast<std::int64_t>(cell));
   if (type.is_time()) return append_date_and_time(out, static_cast<std::int64_t>(cell));
   if (type.kind == Kind::interval) return append_interval(out, cell);
+  if (type.kind == Kind::time_of_day) return append_clock(out, static_cast<std::int64_t>(cell));
   if (type.kind == Kind::boolean) return void(out += cell != 0 ? "true" : "false");
   append_decimal(out, cell, type.scale);
 }

@@ -19,6 +19,8 @@ inline constexpr Type kRegRole{Kind::text, 5};
 inline constexpr Type kPlacedElement{Kind::text, 6};
 // Integers with spaces between them, counted from zero.
 inline constexpr Type kVector{Kind::text, 7};
+// An array of the numbers of objects. Drivers know this type, and must look up those of other integers.
+inline constexpr Type kOids{Kind::text, 8};
 
 bool is_object_name(Type type);
 bool is_array(Type type);

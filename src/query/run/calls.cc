@@ -12,6 +12,7 @@
 #include "query/run/buckets.h"
 #include "query/run/calendar.h"
 #include "query/run/folds.h"
+#include "query/run/number_text.h"
 #include "query/run/strings.h"
 #include "query/run/structured_calls.h"
 #include "query/run/time_text.h"
@@ -29,13 +30,13 @@ constexpr std::array<std::string_view, std::to_underlying(to_float4) + 1> kSigna
     // Of any type.
     "ns", "sn", "nni", "*ii", "nin",
     // Of floats.
-    "ssif", "fff", "fi", "ff", "ff", "ff", "ff", "ff", "ff", "fff",
+    "ssif", "fff", "fi", "ff", "ff", "ff", "ff", "ff", "ff", "fff", "ff", "ff", "ff", "ff", "ff", "fff",
     // Of strings.
-    "si", "si", "ssi", "ssb", "ssb", "sb", "ss", "ss", "ss", "ss", "ss", "sss", "siis", "sis", "sis", "sss", "sss",
-    "ssis", "ssss", "siss", "siss", "sis",
+    "si", "si", "ssi", "ssb", "ssb", "si", "sssb", "sb", "ss", "ss", "ss", "ss", "ss", "ss", "is", "sss", "sss", "siis",
+    "sis", "sis", "sss", "sss", "ssis", "ssss", "siss", "siss", "sis",
     // Structured.
-    "aa", "*s", "aa", "ai", "aib", "ais", "*ai", "ass", "aaa", "ssa", "ia", "ai", "ii", "*s", "ss", "sa", "*a", "iii",
-    "iii", "ss", "ssss", "ff"};
+    "aa", "*s", "aa", "ai", "aib", "ais", "*ai", "ass", "aaa", "aiia", "aab", "ssa", "ia", "ai", "ii", "*s", "ss", "sa",
+    "*a", "iii", "iii", "ss", "ssss", "ff"};
 
 // Bounds the time that one byte of a string takes.
 constexpr int kMostExpressionSteps = 1000;
@@ -92,7 +93,20 @@ std::optional<double> rest_of_product(double x, double y) {
 
 std::optional<double> of_float(Function function, double x, double y) {
   if ((function == sqrt && x < 0) || (function >= ln && function <= log2 && x <= 0)) return std::nullopt;
+  if ((function == asin || function == acos) && std::fabs(x) > 1) return std::nullopt;
   switch (function) {
+    case sin:
+      return std::sin(x);
+    case cos:
+      return std::cos(x);
+    case tan:
+      return std::tan(x);
+    case asin:
+      return std::asin(x);
+    case acos:
+      return std::acos(x);
+    case atan2:
+      return std::atan2(x, y);
     case product_rest:
       return rest_of_product(x, y);
     case sqrt:
@@ -145,6 +159,9 @@ bool append_text(std::string& out, Function function, const Call::Arguments& arg
   if (function == repeat) return strings::append_cycle(out, first.text, strings::length(first.text) * count_of(second));
   if (function == lpad || function == rpad) return append_padded(out, function, args);
   if (function == split_part && second.text.empty()) return false;
+  if (function == character) return strings::append_character(out, count_of(first));
+  if (function == format_number) return append_by_pattern(out, first.text, second.text);
+  if (function == initcap) strings::append_capitalized(out, first.text);
   if (function == upper) strings::append_upper(out, first.text);
   if (function == lower) strings::append_lower(out, first.text);
   if (function == reverse) strings::append_reversed(out, first.text);
@@ -200,7 +217,7 @@ std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) 
   if (function_ < to_text) return of_times(args, out);
   if (function_ < covariance) return of_any(args, out);
   if (function_ < length) return of_floats(args);
-  if (function_ <= matches) return measure(args[0].text, args[1].text);
+  if (function_ <= matches) return measure(args);
   const bool fits = expression_ ? append_matched(out, args[0].text) : append_text(out, function_, args);
   return fits ? std::optional<Int128>(0) : std::nullopt;
 }
@@ -260,11 +277,22 @@ std::optional<Int128> Call::of_floats(const Arguments& args) const {
   return result.transform(cell_of);
 }
 
-Int128 Call::measure(std::string_view text, std::string_view other) const {
+Int128 Call::measure(const Arguments& args) const {
+  const std::string_view text = args[0].text;
+  const std::string_view other = args[1].text;
+  if (function_ == code_point) return strings::first_code_point(text);
+  if (function_ == is_like) return strings::is_like(text, other, args[2].text) ? 1 : 0;
   if (function_ == length) return strings::length(text);
   if (function_ == octet_length) return text.size();
   if (function_ == strpos) return strings::place_of(text, other);
-  if (function_ == matches) return re2::RE2::PartialMatch(text, *expression_) ? 1 : 0;
+  if (function_ == matches) {
+    std::array<re2::StringPiece, 10> groups;
+    const int count = re2::RE2::MaxSubmatch(term_.texts[1]) + (term_.texts[1].empty() ? 0 : 1);
+    // An empty text may lie nowhere, as a group that has no part does.
+    const re2::StringPiece all = text.empty() ? re2::StringPiece("") : re2::StringPiece(text);
+    const bool does = expression_->Match(all, 0, all.size(), re2::RE2::UNANCHORED, groups.data(), count);
+    return does && (count == 0 || groups[count - 1].data() != nullptr) ? 1 : 0;
+  }
   return (function_ == starts_with ? text.starts_with(other) : text.ends_with(other)) ? 1 : 0;
 }
 

@@ -37,18 +37,29 @@ enum class Function : std::uint8_t {
   log10,
   log2,
   power,
+  sin,
+  cos,
+  tan,
+  asin,
+  acos,
+  atan2,
   // Of strings.
   length,
   octet_length,
   strpos,
   starts_with,
   ends_with,
-  matches,  // These three have a regular expression as their first text.
+  code_point,  // Of the first character, or zero.
+  is_like,     // With a pattern and its escape, which may be empty.
+  matches,  // These three have a regular expression as their first text. The second may name a group that must match.
   regexp_extract,
   regexp_replace,  // By its second text. With `high` 1, every match.
   upper,
   lower,
   reverse,
+  initcap,
+  character,      // Of a code point.
+  format_number,  // Whose text has the digits that the pattern has after its point.
   concat,
   substring,
   left,
@@ -70,6 +81,8 @@ enum class Function : std::uint8_t {
   find_element,  // Its place, or else 0, or -1 if the array has a null.
   join_elements,
   concat_arrays,
+  slice,
+  has_elements,  // Whether it has all those of the second, or with `high` 1 any. A null equals none.
   split_to_array,
   label,         // The one of `texts` whose key in `list` this is. Those ascend.
   key_of_label,  //
@@ -129,7 +142,7 @@ class Call {
   std::optional<Int128> of_times(const Arguments& args, std::string& out);
   std::optional<Int128> of_any(const Arguments& args, std::string& out);
   std::optional<Int128> of_floats(const Arguments& args) const;
-  Int128 measure(std::string_view text, std::string_view other) const;
+  Int128 measure(const Arguments& args) const;
   bool append_matched(std::string& out, std::string_view text) const;
 
   const Term& term_;

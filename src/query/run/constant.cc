@@ -82,9 +82,13 @@ Result<Constant> read_interval(const std::string& text) {
   // Ten thousand years fit, and no sum of them overflows.
   constexpr std::int64_t kMostMonths = 120'000;
   constexpr std::int64_t kMostUs = 31 * kMostMonths * kDayUs;
+  static const re2::LazyRE2 kShortClock{R"((^|[ +-])(\d+:\d\d)( |$))"};
   static const re2::LazyRE2 kClock{R"((-?)(\d+):([0-5]\d):([0-5]\d(?:\.\d+)?))"};
+  static const re2::LazyRE2 kSign{R"(([+-]) +)"};
   static const re2::LazyRE2 kCount{R"( *\+?(-?\d{1,19}(?:\.\d{1,6})?) *([a-z]+) *)"};
   std::string words = absl::AsciiStrToLower(text);
+  re2::RE2::GlobalReplace(&words, *kSign, R"(\1)");
+  re2::RE2::Replace(&words, *kShortClock, R"(\1\2:00\3)");
   re2::RE2::Replace(&words, *kClock, R"(\1\2h \1\3m \1\4s)");
   re2::StringPiece rest = words;
   Int128 us = 0;
@@ -104,11 +108,19 @@ Result<Constant> read_interval(const std::string& text) {
   return Constant{.type = {Kind::interval}, .value = us, .months = static_cast<std::int64_t>(months)};
 }
 
+Result<Constant> read_time_of_day(const std::string& text) {
+  static const re2::LazyRE2 kClock{R"( *\d\d?:\d\d(:\d\d(\.\d+)?)? *)"};
+  const std::optional<Int128> time_us =
+      re2::RE2::FullMatch(text, *kClock) ? read_interval(text).value_or(Constant()).value : std::nullopt;
+  if (time_us && *time_us <= kDayUs) return Constant{{Kind::time_of_day}, time_us};
+  return bad_sql("{} is not a time of day such as '09:30' or '23:59:59.5'", quoted_text(text));
+}
+
 }  // namespace
 
 std::string_view name_of(Type type) {
-  constexpr std::array kNames{"a decimal", "a float",     "a boolean", "a string",   "a time",
-                              "a date",    "an interval", "NULL",      "a quotient", "a local time"};
+  constexpr std::array kNames{"a decimal",   "a float", "a boolean",  "a string",     "a time",       "a date",
+                              "an interval", "NULL",    "a quotient", "a local time", "a time of day"};
   if (is_array(type)) return element_of(type) == kText ? "an array of strings" : "an array";
   if (type.kind == Kind::text && type != kText) return is_object_name(type) ? "the name of an object" : "a record";
   return type == Type() ? "an integer" : kNames.at(std::to_underlying(type.kind));
@@ -131,6 +143,7 @@ Result<Constant> read_as(Constant constant, Kind kind, absl::TimeZone zone) {
   if (Type{kind}.is_number()) return read_number(constant.text);
   if (Type{kind}.is_time()) return read_time(constant.text, kind, zone);
   if (kind == Kind::interval) return read_interval(constant.text);
+  if (kind == Kind::time_of_day) return read_time_of_day(constant.text);
   bool truth = false;
   if (!absl::SimpleAtob(constant.text, &truth)) return bad_sql("{} is not true or false", quoted_text(constant.text));
   return Constant{{Kind::boolean}, truth ? 1 : 0};

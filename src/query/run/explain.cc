@@ -46,6 +46,8 @@ struct Title {
   std::string operator()(const WindowPlan& /*plan*/) const { return "Window"; }
   std::string operator()(const RepeatPlan& plan) const { return plan.numbers ? "Series" : ""; }
   std::string operator()(const AppendPlan& /*plan*/) const { return "Append"; }
+  std::string operator()(const RecursePlan& /*plan*/) const { return "Append until no row is added"; }
+  std::string operator()(const LastStep& /*plan*/) const { return "The rows that were last added"; }
 };
 
 void add_lines(const Tree& tree, std::size_t depth, Lines& lines) {

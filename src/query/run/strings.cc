@@ -94,6 +94,57 @@ void append_lower(std::string& out, std::string_view text) {
   append_mapped(out, text, absl::ascii_tolower, utf8proc_tolower);
 }
 
+void append_capitalized(std::string& out, std::string_view text) {
+  for (bool is_in_word = false; !text.empty();) {
+    const std::string_view first = left(text, 1);
+    is_in_word ? append_lower(out, first) : append_upper(out, first);
+    const utf8proc_category_t sort = utf8proc_category(static_cast<std::int32_t>(first_code_point(first)));
+    is_in_word = (sort >= UTF8PROC_CATEGORY_LU && sort <= UTF8PROC_CATEGORY_LO) || sort == UTF8PROC_CATEGORY_ND;
+    text.remove_prefix(first.size());
+  }
+}
+
+bool append_character(std::string& out, std::int64_t code_point) {
+  const auto point = static_cast<std::int32_t>(code_point);
+  if (point != code_point || point == 0 || !utf8proc_codepoint_valid(point)) return false;
+  std::array<std::uint8_t, 4> bytes{};
+  out.append(bytes.begin(), bytes.begin() + utf8proc_encode_char(point, bytes.data()));
+  return true;
+}
+
+std::int64_t first_code_point(std::string_view text) {
+  std::int32_t point = 0;
+  utf8proc_iterate(reinterpret_cast<const std::uint8_t*>(text.data()), std::ssize(text), &point);
+  return std::max(point, 0);
+}
+
+bool is_like(std::string_view text, std::string_view pattern, std::string_view escape) {
+  const auto after_character = [text](std::size_t at) {
+    for (++at; at < text.size() && (text[at] & 0xc0) == 0x80;) ++at;
+    return at;
+  };
+  std::size_t place = 0;
+  std::size_t retry_place = 0;  // After the last %, or zero.
+  std::size_t retry_at = 0;
+  for (std::size_t at = 0; at < text.size();) {
+    const bool is_escaped = !escape.empty() && place + 1 < pattern.size() && pattern[place] == escape[0];
+    const bool is_wild = !is_escaped && place < pattern.size() && (pattern[place] == '%' || pattern[place] == '_');
+    if (is_wild && pattern[place] == '%') {
+      retry_place = ++place;
+      retry_at = at;
+    } else if (is_wild || (place < pattern.size() && pattern[place + (is_escaped ? 1 : 0)] == text[at])) {
+      at = is_wild ? after_character(at) : at + 1;
+      place += is_escaped ? 2 : 1;
+    } else if (retry_place != 0) {
+      place = retry_place;
+      at = retry_at = after_character(retry_at);
+    } else {
+      return false;
+    }
+  }
+  return pattern.find_first_not_of('%', place) == std::string_view::npos;
+}
+
 void append_reversed(std::string& out, std::string_view text) {
   for (; !text.empty(); text.remove_suffix(last_character(text).size())) out += last_character(text);
 }

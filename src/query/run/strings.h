@@ -11,6 +11,9 @@ namespace th::query::strings {
 std::int64_t length(std::string_view text);
 // Zero if it is absent.
 std::int64_t place_of(std::string_view text, std::string_view part);
+std::int64_t first_code_point(std::string_view text);
+// % stands for any characters, and _ for one, unless it follows the escape, which is one byte or none.
+bool is_like(std::string_view text, std::string_view pattern, std::string_view escape = "");
 
 // A negative count leaves out so many at the other end.
 std::string_view left(std::string_view text, std::int64_t count);
@@ -24,6 +27,9 @@ std::string_view split_part(std::string_view text, std::string_view separator, s
 
 void append_upper(std::string& out, std::string_view text);
 void append_lower(std::string& out, std::string_view text);
+// Each word of letters and digits starts with a capital, and has no other.
+void append_capitalized(std::string& out, std::string_view text);
+bool append_character(std::string& out, std::int64_t code_point);
 void append_reversed(std::string& out, std::string_view text);
 // Each character of `from` becomes the one at its place in `to`, or is dropped.
 void append_translated(std::string& out, std::string_view text, std::string_view from, std::string_view to);

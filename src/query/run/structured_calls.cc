@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <openssl/evp.h>
 
+#include "base/contains.h"
 #include "base/hash.h"
 #include "ingest/formats/cell_text.h"
 #include "query/run/strings.h"
@@ -54,7 +55,7 @@ Elements split(std::string_view text, std::string_view separator) {
 }  // namespace
 
 std::optional<Int128> StructuredCall::operator()(const Call::Arguments& args, std::string& out) {
-  if (function_ >= array_size && function_ <= concat_arrays) return of_array(args, out);
+  if (function_ >= array_size && function_ <= has_elements) return of_array(args, out);
   if (function_ >= label && function_ <= look_up) return of_list(args[0], out);
   if (function_ == bit_and) return args[0].cell & args[1].cell;
   if (function_ == bit_or) return args[0].cell | args[1].cell;
@@ -105,6 +106,19 @@ std::optional<Int128> StructuredCall::of_array(const Call::Arguments& args, std:
     both->insert(both->begin(), elements.begin(), elements.end());
     append_array(out, *both);
     return 0;
+  }
+  if (function_ == slice) {
+    const auto end = static_cast<std::ptrdiff_t>(std::clamp<Int128>(args[2].cell, 0, std::ssize(elements)));
+    const auto first = static_cast<std::ptrdiff_t>(std::clamp<Int128>(args[1].cell - 1, 0, end));
+    append_array(out, {elements.begin() + first, elements.begin() + end});
+    return 0;
+  }
+  if (function_ == has_elements) {
+    const std::optional<Elements> wanted = read_elements(args[1].text);
+    if (!wanted) return std::nullopt;
+    const auto is_there = [&](const std::optional<std::string>& each) { return each && contains(elements, each); };
+    return (term_.high.low == 1 ? std::ranges::any_of(*wanted, is_there) : std::ranges::all_of(*wanted, is_there)) ? 1
+                                                                                                                   : 0;
   }
   if (function_ == join_elements) {
     for (std::string_view before; const std::optional<std::string>& each : elements) {

@@ -23,7 +23,8 @@ enum class Kind : std::uint8_t {
   // Of exact numbers, or computed from such quotients and exact numbers. It is the nearest `real`, beside which the
   // evaluator keeps the exact value. No plan has it before level 3.
   quotient,
-  local_time,  // What a clock shows in the session's zone. In UTC that is a `time`.
+  local_time,   // What a clock shows in the session's zone. In UTC that is a `time`.
+  time_of_day,  // Microseconds since midnight.
 };
 
 struct Type {

@@ -1,6 +1,7 @@
 #include "query/run/text_step.h"
 
 #include "partial/column_loops.h"
+#include "query/run/strings.h"
 #include "query/run/term_loops.h"
 
 namespace th::query {
@@ -9,31 +10,6 @@ namespace {
 constexpr std::uint8_t kUntested = 2;
 constexpr std::size_t kMostCodesForARow = 32;
 constexpr std::size_t kFewCodes = 64;
-
-// % stands for any characters, and _ for one.
-bool is_like(std::string_view text, std::string_view pattern) {
-  const auto after_character = [text](std::size_t at) {
-    for (++at; at < text.size() && (text[at] & 0xc0) == 0x80;) ++at;
-    return at;
-  };
-  std::size_t place = 0;
-  std::size_t retry_place = 0;  // After the last %, or zero.
-  std::size_t retry_at = 0;
-  for (std::size_t at = 0; at < text.size();) {
-    if (place < pattern.size() && pattern[place] == '%') {
-      retry_place = ++place;
-      retry_at = at;
-    } else if (place < pattern.size() && (pattern[place] == '_' || pattern[place] == text[at])) {
-      at = pattern[place++] == '_' ? after_character(at) : at + 1;
-    } else if (retry_place != 0) {
-      place = retry_place;
-      at = retry_at = after_character(retry_at);
-    } else {
-      return false;
-    }
-  }
-  return pattern.find_first_not_of('%', place) == std::string_view::npos;
-}
 
 }  // namespace
 
@@ -50,7 +26,7 @@ TextStep<Number>::Codes TextStep<Number>::codes_of(std::span<const Number> codes
 template <class Number>
 Result<bool> TextStep<Number>::test(std::string_view text, std::string_view other) {
   TH_TRY(meter_.spend((text.size() + 1) * (term_.op == Op::like ? term_.texts[0].size() : 1)));
-  if (term_.op == Op::like) return is_like(text, term_.texts[0]);
+  if (term_.op == Op::like) return strings::is_like(text, term_.texts[0]);
   if (term_.op == Op::listed) return std::binary_search(term_.texts.begin(), term_.texts.end(), text);
   return term_.op == Op::less ? text < other : text == other;
 }

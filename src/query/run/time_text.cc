@@ -98,14 +98,6 @@ void append_name(std::string& out, std::string_view name, std::int64_t manner) {
   }
 }
 
-// Less than a day.
-void append_clock(std::string& out, std::int64_t length_us) {
-  fmt::format_to(std::back_inserter(out), "{:02}:{:02}:{:02}.{:06}", length_us / kHourUs, length_us / kMinuteUs % 60,
-                 length_us / kSecondUs % 60, length_us % kSecondUs);
-  out.resize(out.find_last_not_of('0') + 1);
-  if (out.back() == '.') out.pop_back();
-}
-
 }  // namespace
 
 // PostgreSQL copies letters that it does not know. Here they are refused, as they may be one of its rarer fields.
@@ -174,6 +166,13 @@ void append_formatted(std::string& out, std::int64_t time_us, std::span<const st
 void append_date(std::string& out, std::int64_t time_us) {
   fmt::format_to(std::back_inserter(out), "{:04}-{:02}-{:02}", part_of(time_us, TimePart::year),
                  part_of(time_us, TimePart::month), part_of(time_us, TimePart::day));
+}
+
+void append_clock(std::string& out, std::int64_t length_us) {
+  fmt::format_to(std::back_inserter(out), "{:02}:{:02}:{:02}.{:06}", length_us / kHourUs, length_us / kMinuteUs % 60,
+                 length_us / kSecondUs % 60, length_us % kSecondUs);
+  out.resize(out.find_last_not_of('0') + 1);
+  if (out.back() == '.') out.pop_back();
 }
 
 void append_date_and_time(std::string& out, std::int64_t time_us) {

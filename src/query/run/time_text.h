@@ -23,6 +23,7 @@ void append_formatted(std::string& out, std::int64_t time_us, std::span<const st
 
 // As a cast does: 2026-01-31, then 12:00:00.25, and for an interval 3 days 04:05:06.
 void append_date(std::string& out, std::int64_t time_us);
+void append_clock(std::string& out, std::int64_t length_us);
 void append_date_and_time(std::string& out, std::int64_t time_us);
 void append_interval(std::string& out, Int128 length_us);
 

@@ -1,14 +1,67 @@
 #include "query/run/tree.h"
 
+#include <map>
+
 #include "base/codec.h"
 #include "base/ensure.h"
+#include "partial/text_index.h"
 #include "query/run/compute.h"
 #include "query/run/join.h"
+#include "query/run/keys.h"
 #include "query/run/sort.h"
 #include "query/run/window.h"
+#include "query/sql/refusal.h"
 
 namespace th::query {
 namespace {
+
+using Steps = std::map<std::uint32_t, Relation>;  // The last of each recursion that is under way.
+
+Result<Relation> execute(const Tree& tree, const StageResults& stages, const Steps& steps, Work& work);
+
+Result<Relation> append(std::span<const Relation> inputs, Work& work) {
+  std::uint64_t rows = 0;
+  for (const Relation& input : inputs) rows += input.rows;
+  TH_TRY(work.hold(rows));
+  Relation output{static_cast<Row>(rows)};
+  for (std::size_t at = 0; at < inputs[0].columns.size(); ++at) {
+    ColumnBuilder column = TH_TRY(ColumnBuilder::make(inputs[0][at].type, rows, work));
+    for (const Relation& input : inputs) {
+      for (Row row = 0; row < input.rows; ++row) TH_TRY(column.append_from(input[at], row));
+    }
+    output.add(std::move(column).finish());
+  }
+  return output;
+}
+
+// The rows that a recursion has had.
+class SeenRows {
+ public:
+  Result<Relation> without_known(const Relation& rows, Work& work) {
+    constexpr std::uint64_t kBytesOfAKey = 24;
+    std::vector<Row> fresh;
+    std::string key;
+    for (Row row = 0; row < rows.rows; ++row) {
+      key.clear();
+      for (const auto& column : rows.columns) append_cell(key, *column, row);
+      TH_TRY(work.spend(rows.columns.size() + key.size() / 16));
+      if (const std::uint32_t known = keys_.size(); keys_.insert(key) < known) continue;
+      TH_TRY(work.hold(2 * key.size() + kBytesOfAKey));
+      fresh.push_back(row);
+    }
+    return gather(rows, fresh, work);
+  }
+
+ private:
+  static void append_cell(std::string& key, const Values& column, Row row) {
+    key += static_cast<char>(column.flags[row]);
+    if (column.flags[row] != 0) return;
+    if (column.type.kind == Kind::text) return append_key_part(key, column.text_at(row));
+    key.append(std::bit_cast<std::array<char, sizeof(Int128)>>(column.comparable_at(row)).data(), sizeof(Int128));
+  }
+
+  TextIndex keys_;
+};
 
 // Runs one node.
 struct Operator {
@@ -51,25 +104,47 @@ struct Operator {
     return output;
   }
 
-  Result<Relation> operator()(const AppendPlan& /*plan*/) const {
-    std::uint64_t rows = 0;
-    for (const Relation& input : inputs) rows += input.rows;
-    TH_TRY(work.hold(rows));
-    Relation output{static_cast<Row>(rows)};
-    for (std::size_t at = 0; at < inputs[0].columns.size(); ++at) {
-      ColumnBuilder column = TH_TRY(ColumnBuilder::make(inputs[0][at].type, rows, work));
-      for (const Relation& input : inputs) {
-        for (Row row = 0; row < input.rows; ++row) TH_TRY(column.append_from(input[at], row));
-      }
-      output.add(std::move(column).finish());
-    }
-    return output;
+  Result<Relation> operator()(const AppendPlan& /*plan*/) const { return append(inputs, work); }
+
+  Result<Relation> operator()(const LastStep& plan) const {
+    if (steps.contains(plan.number)) return steps.at(plan.number);
+    return unsupported("a recursive name in that place");
   }
 
+  Result<Relation> operator()(const RecursePlan& plan) const {
+    constexpr std::uint64_t kCellsOfANode = 100;
+    constexpr std::uint64_t kBytesOfAColumn = 512;
+    std::vector<Relation> parts;
+    Steps own = steps;
+    SeenRows seen;
+    for (Relation rows = inputs[0]; true; rows = TH_TRY(execute(node.inputs[1], stages, own, work))) {
+      for (const auto& column : rows.columns) TH_TRY(check_values(*column));
+      if (plan.distinct) rows = TH_TRY(seen.without_known(rows, work));
+      TH_TRY(work.spend(node.size * kCellsOfANode));
+      TH_TRY(work.hold(rows.columns.size() * kBytesOfAColumn));
+      own[plan.number] = parts.emplace_back(rows);
+      if (rows.rows == 0) return append(parts, work);
+    }
+  }
+
+  const Node& node;
+  const Steps& steps;
   const StageResults& stages;
   std::span<const Relation> inputs;
   Work& work;
 };
+
+Result<Relation> execute(const Tree& tree, const StageResults& stages, const Steps& steps, Work& work) {
+  const std::uint64_t held_bytes = work.held_bytes();
+  std::vector<Relation> inputs;
+  for (const Tree& input :
+       std::span(tree->inputs).first(std::holds_alternative<RecursePlan>(tree->plan) ? 1 : tree->inputs.size()))
+    inputs.push_back(TH_TRY(execute(input, stages, steps, work)));
+  Relation output = TH_TRY(std::visit(Operator{*tree, steps, stages, inputs, work}, tree->plan));
+  // The relations of leaves are held already.
+  work.hold_only(std::min(work.held_bytes(), held_bytes + output.size_bytes()));
+  return output;
+}
 
 }  // namespace
 
@@ -92,13 +167,7 @@ Tree StageResults::first_missing(const Tree& tree) const {
 }
 
 Result<Relation> execute(const Tree& tree, const StageResults& stages, Work& work) {
-  const std::uint64_t held_bytes = work.held_bytes();
-  std::vector<Relation> inputs;
-  for (const Tree& input : tree->inputs) inputs.push_back(TH_TRY(execute(input, stages, work)));
-  Relation output = TH_TRY(std::visit(Operator{stages, inputs, work}, tree->plan));
-  // The relations of leaves are held already.
-  work.hold_only(std::min(work.held_bytes(), held_bytes + output.size_bytes()));
-  return output;
+  return execute(tree, stages, {}, work);
 }
 
 }  // namespace th::query

@@ -27,21 +27,38 @@ struct RepeatPlan {
 // The rows of all its inputs, whose columns have the same types.
 struct AppendPlan {};
 
+// The rows of its first input, and then those of its second for as long as it gives any. That one runs anew on the
+// rows that were last added, which a LastStep of the same number stands for.
+struct RecursePlan {
+  std::uint32_t number = 0;  // Below 64.
+  bool distinct = false;     // A row is added only once.
+};
+struct LastStep {
+  std::uint32_t number = 0;
+};
+
 // A statement's plan is a tree. A leaf is a stage, which runs on the hosts, or a relation in memory. All other nodes
 // run on the coordinator, each over the whole relations of its inputs. Immutable.
 struct Node {
   std::variant<StagePlan, Relation, ComputePlan, SortPlan, GroupPlan, DistinctPlan, JoinPlan, WindowPlan, RepeatPlan,
-               AppendPlan>
+               AppendPlan, RecursePlan, LastStep>
       plan;
   std::vector<Tree> inputs;
   std::uint64_t size = 1;  // In nodes, of which one that is shared counts each time.
+  std::uint64_t open = 0;  // A bit for each LastStep whose RecursePlan lies above. With any, it cannot run by itself.
 };
 
 template <class Plan>
 Tree make_tree(Plan plan, std::vector<Tree> inputs = {}) {
   std::uint64_t size = 1;
-  for (const Tree& input : inputs) size += input->size;
-  return std::make_shared<const Node>(std::move(plan), std::move(inputs), size);
+  std::uint64_t open = 0;
+  for (const Tree& input : inputs) {
+    size += input->size;
+    open |= input->open;
+  }
+  if constexpr (std::is_same_v<Plan, LastStep>) open |= std::uint64_t{1} << plan.number;
+  if constexpr (std::is_same_v<Plan, RecursePlan>) open &= ~(std::uint64_t{1} << plan.number);
+  return std::make_shared<const Node>(std::move(plan), std::move(inputs), size, open);
 }
 
 // The relations of the stages that have run. Equal stages run once. Cheap to copy.

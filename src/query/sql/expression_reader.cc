@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/contains.h"
+#include "ingest/formats/bad_input.h"
 #include "query/sql/refusal.h"
 
 namespace th::query::parse_tree {
@@ -40,7 +41,7 @@ Result<Syntax> read_column(std::span<const Tree> parts) {
   return column;
 }
 
-// The grammar makes up a few numbers, such as the 1 of FETCH FIRST ROW ONLY.
+// The grammar makes up a few numbers.
 Result<Syntax> read_word(const Tree& node) {
   if (node.contains("isnull")) return Syntax{Kind::word, "null"};
   if (node.contains("sval")) return Syntax{Kind::word, node.at("sval").value("sval", "")};
@@ -67,6 +68,18 @@ Syntax array_of_rows(std::shared_ptr<const Select> rows) {
   const Syntax list{Kind::function, "array", {{Kind::column, "element"}}};
   const Select outer{.items = {{list}}, .from = {{.selects = {std::move(rows)}, .column_names = {"element"}}}};
   return {.kind = Kind::scalar, .select = std::make_shared<const Select>(outer)};
+}
+
+// percentile_cont(ARRAY[0.5, 0.9]) is an array of percentiles, or null where those are.
+Syntax for_each_fraction(Syntax call) {
+  if (!call.name.starts_with("percentile_") || call.args.size() < 2 || call.args[1].kind != Kind::array ||
+      call.args[1].args.empty())
+    return call;
+  Syntax all{Kind::array};
+  for (Syntax& fraction : std::exchange(call.args[1].args, {}))
+    all.args.emplace_back(call).args[1] = std::move(fraction);
+  const Syntax has_none{Kind::is_null, "", {all.args[0]}};
+  return {Kind::choice, "", {has_none, {Kind::word, "null"}, std::move(all)}};
 }
 
 }  // namespace
@@ -135,13 +148,18 @@ Result<Syntax> ExpressionReader::read_operation(const Tree& node) {
     return negated_if(negated, TH_TRY(with(std::move(syntax), node, {"lexpr", "rexpr"})));
   };
   if (node.contains("/lexpr/RowExpr"_json_pointer)) return read_row_test(node, kind, sign);
-  if (kind == "AEXPR_OP") return make({Kind::sign, sign}, false);
+  if (kind == "AEXPR_OP" || kind == "AEXPR_SIMILAR") return make({Kind::sign, sign}, false);
   if (kind == "AEXPR_IN") return make({Kind::in}, sign == "<>");
   if (kind == "AEXPR_OP_ANY" || kind == "AEXPR_OP_ALL") return read_array_test(node, sign, kind.ends_with("ALL"));
   if (kind == "AEXPR_LIKE" || kind == "AEXPR_ILIKE")
     return negated_if(sign.starts_with('!'), with_escape(TH_TRY(make({Kind::like, sign}, false))));
   if (kind == "AEXPR_NULLIF") return make({Kind::function, "nullif"}, false);
   if (kind == "AEXPR_BETWEEN" || kind == "AEXPR_NOT_BETWEEN") return make({Kind::between}, kind.contains("NOT"));
+  if (kind.ends_with("BETWEEN_SYM")) {
+    Syntax either{Kind::any, "", {TH_TRY(make({Kind::between}, false)), TH_TRY(make({Kind::between}, false))}};
+    std::swap(either.args[1].args[1], either.args[1].args[2]);
+    return negated_if(kind.contains("NOT"), std::move(either));
+  }
   if (kind == "AEXPR_DISTINCT" || kind == "AEXPR_NOT_DISTINCT") return make({Kind::is_distinct}, kind.contains("NOT"));
   return beyond(kind);
 }
@@ -149,8 +167,10 @@ Result<Syntax> ExpressionReader::read_operation(const Tree& node) {
 Result<Syntax> ExpressionReader::read_function(const Tree& node) {
   TH_TRY(allow_only(node, {"funcname", "funcformat", "args", "agg_star", "agg_distinct", "agg_filter", "over",
                            "agg_order", "agg_within_group"}));
+  const std::size_t before = nodes_;
   const std::string name = TH_TRY(name_at(node, "funcname"));
   if (node.contains("agg_star") && name != "count") return beyond("A_Star");
+  if (name == "make_interval") return read_interval(node);
   std::shared_ptr<const Over> over;
   if (node.contains("over")) over = std::make_shared<const Over>(TH_TRY(read_over(node.at("over"))));
   Syntax call{.kind = Kind::function,
@@ -168,7 +188,37 @@ Result<Syntax> ExpressionReader::read_function(const Tree& node) {
       call.args.push_back(std::move(sort.value));
     }
   }
-  return with(std::move(call), node, {"args", "agg_filter"});
+  if (name == "count" && list_at(node, "args").size() == 1 && node.contains("/args/0/RowExpr"_json_pointer)) {
+    call.args.push_back(TH_TRY(with({Kind::function, "(row)"}, node.at("args").at(0).at("RowExpr"), {"args"})));
+    return with(std::move(call), node, {"agg_filter"});
+  }
+  call = TH_TRY(with(std::move(call), node, {"args", "agg_filter"}));
+  // Every copy of a value counts towards the statement's size.
+  if (name.starts_with("percentile_") && call.args.size() > 1 && call.args[1].kind == Kind::array)
+    nodes_ += (nodes_ - before) * (call.args[1].args.size() + 1);
+  if (nodes_ > Lifted::kMostShapeBytes) return bad_sql("it is too long, with its percentiles written out");
+  return for_each_fraction(std::move(call));
+}
+
+// make_interval(days => x, hours => y) is x * interval '1 day' + y * interval '1 hour'.
+Result<Syntax> ExpressionReader::read_interval(const Tree& node) {
+  constexpr std::array<std::string_view, 7> kUnits{"years", "months", "weeks", "days", "hours", "mins", "secs"};
+  const auto interval = [](std::string text) {
+    return Syntax{Kind::cast, "interval", {{Kind::word, std::move(text)}}};
+  };
+  const std::span<const Tree> args = list_at(node, "args");
+  if (args.size() > kUnits.size()) return bad_sql("make_interval cannot take {} arguments", args.size());
+  Syntax sum = interval("0s");
+  for (std::size_t at = 0; at < args.size(); ++at) {
+    const bool is_named = args[at].contains("NamedArgExpr");
+    const std::string unit(is_named ? args[at].at("NamedArgExpr").value("name", "") : std::string(kUnits[at]));
+    if (!contains(kUnits, unit)) return bad_sql("make_interval has no argument {}", quoted_text(unit));
+    Syntax part{Kind::sign,
+                "*",
+                {TH_TRY(read(is_named ? args[at].at("NamedArgExpr").at("arg") : args[at])), interval("1 " + unit)}};
+    sum = at == 0 ? std::move(part) : Syntax{Kind::sign, "+", {std::move(sum), std::move(part)}};
+  }
+  return sum;
 }
 
 Result<Syntax> ExpressionReader::read_cast(const Tree& node) {
@@ -246,8 +296,12 @@ Result<Syntax> ExpressionReader::read_indirection(const Tree& node) {
   if (steps.size() != 1) return unsupported("an array of several dimensions");
   if (steps[0].contains("String")) return with({Kind::field, TH_TRY(text_of(steps[0]))}, node, {"arg"});
   const Tree& index = *TH_TRY(open(steps[0], "A_Indices"));
-  TH_TRY(allow_only(index, {"uidx"}));
-  return with(TH_TRY(with({Kind::subscript}, node, {"arg"})), index, {"uidx"});
+  Syntax subscript = TH_TRY(with({Kind::subscript}, node, {"arg"}));
+  if (index.contains("is_slice"))
+    subscript.args.push_back(TH_TRY(read_if_there(index, "lidx")).value_or(Syntax{Kind::word, "1"}));
+  subscript.args.push_back(
+      TH_TRY(read_if_there(index, "uidx")).value_or(Syntax{Kind::word, std::to_string(INT32_MAX)}));
+  return subscript;
 }
 
 // All of these order strings by their bytes.

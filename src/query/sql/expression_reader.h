@@ -32,6 +32,7 @@ class ExpressionReader {
   Result<Syntax> read_indirection(const Tree& node);
   Result<Syntax> read_collated(const Tree& node);
   Result<Syntax> read_function(const Tree& node);
+  Result<Syntax> read_interval(const Tree& node);
   Result<Syntax> read_cast(const Tree& node);
   Result<Syntax> read_choice(const Tree& node);
   Result<Syntax> read_truth_test(const Tree& node);

@@ -267,9 +267,10 @@ Result<> Lifted::take_token(std::string_view& rest) {
     follows_in_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "in");
     follows_as_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "as");
     // After the keyword the grammar takes no parameter as a size, but after the name it does.
-    const bool has_size = rest.starts_with('(') && absl::EqualsIgnoreCase({word.data(), word.size()}, "varchar");
+    const std::string name = rest.starts_with('(') ? name_of(word) : "";
+    const std::string sized = name == "varchar" || name == "timestamp" ? '"' + name + '"' : "";
     // The type of a cast is no alias.
-    TH_TRY(add_name(has_size ? R"("varchar")" : word, is_alias && !rest.starts_with(')') && !rest.starts_with('(')));
+    TH_TRY(add_name(sized.empty() ? word : sized, is_alias && !rest.starts_with(')') && !rest.starts_with('(')));
   } else {
     shape_ += take(rest, 1);
     if (may_open_list && shape_.back() == '(' && take_list(rest)) shape_ += ')';

@@ -10,9 +10,6 @@ namespace th::query::parse_tree {
 std::unexpected<Error> beyond(const std::string& name) {
   static const auto* const kNames =
       new std::map<std::string, const char*>{{"A_Star", "* in that place"},
-                                             {"AEXPR_BETWEEN_SYM", "BETWEEN SYMMETRIC"},
-                                             {"AEXPR_NOT_BETWEEN_SYM", "BETWEEN SYMMETRIC"},
-                                             {"AEXPR_SIMILAR", "SIMILAR TO"},
                                              {"GroupingSet", "ROLLUP, CUBE or GROUPING SETS in that place"},
                                              {"NamedArgExpr", "a named argument"},
                                              {"RangeTableSample", "TABLESAMPLE"},
@@ -22,12 +19,10 @@ std::unexpected<Error> beyond(const std::string& name) {
                                              {"groupDistinct", "GROUP BY DISTINCT"},
                                              {"intoClause", "INTO"},
                                              {"is_rowsfrom", "ROWS FROM"},
-                                             {"is_slice", "a slice of an array"},
                                              {"lockingClause", "FOR UPDATE"},
                                              {"useOp", "ORDER BY USING"},
                                              {"ROWCOMPARE_SUBLINK", "a row of values in that place"},
-                                             {"join_using_alias", "a name for USING"},
-                                             {"recursive", "WITH RECURSIVE"}};
+                                             {"join_using_alias", "a name for USING"}};
   const auto found = kNames->find(name);
   return unsupported(found != kNames->end() ? found->second : name);
 }

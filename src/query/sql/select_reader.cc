@@ -53,11 +53,11 @@ class SelectReader final : public ExpressionReader {
   Result<Shared> read_nested(const Tree& node) {
     if (depth_ == kMostDepth) return bad_sql("selects and their expressions may be {} deep", kMostDepth);
     ++depth_;
-    const std::size_t named = named_.size();
+    const std::size_t outer_named = std::exchange(first_own_named_, named_.size());
     const auto windows = std::exchange(windows_, list_at(node, "windowClause"));
     Select select = TH_TRY(read_select(node));
     windows_ = windows;
-    named_.resize(named);
+    named_.resize(std::exchange(first_own_named_, outer_named));
     --depth_;
     return std::make_shared<const Select>(std::move(select));
   }
@@ -66,13 +66,15 @@ class SelectReader final : public ExpressionReader {
     TH_TRY(allow_only(node, {"distinctClause", "targetList", "fromClause", "whereClause", "groupClause", "havingClause",
                              "windowClause", "sortClause", "limitOffset", "limitCount", "limitOption", "withClause",
                              "valuesLists", "op", "all", "larg", "rarg"}));
-    if (node.at("limitOption") == "LIMIT_OPTION_WITH_TIES") return unsupported("WITH TIES");
     if (node.contains("withClause")) TH_TRY(read_with(node.at("withClause")));
     Select select = TH_TRY(node.contains("larg")          ? read_union(node)
                            : node.contains("valuesLists") ? read_values(node)
                                                           : read_clauses(node));
     select.sorts = TH_TRY(read_sorts(node, "sortClause"));
-    select.limit = TH_TRY(read_if_there(node, "limitCount"));
+    // The grammar makes up the 1 of FETCH FIRST ROW ONLY.
+    select.limit = node.contains("/limitCount/A_Const/ival"_json_pointer) ? Syntax{Syntax::Kind::word, "1"}
+                                                                          : TH_TRY(read_if_there(node, "limitCount"));
+    select.keeps_ties = node.at("limitOption") == "LIMIT_OPTION_WITH_TIES";
     select.offset = TH_TRY(read_if_there(node, "limitOffset"));
     return select;
   }
@@ -126,15 +128,40 @@ class SelectReader final : public ExpressionReader {
   }
 
   Result<> read_with(const Tree& clause) {
-    TH_TRY(allow_only(clause, {"ctes"}));
+    TH_TRY(allow_only(clause, {"ctes", "recursive"}));
     for (const Tree& each : list_at(clause, "ctes")) {
       const Tree& named = each.at("CommonTableExpr");
       TH_TRY(allow_only(named, {"ctename", "aliascolnames", "ctematerialized", "ctequery"}));
       From from{.is_named = true, .alias = named.at("ctename")};
-      from.selects.push_back(TH_TRY(read_subquery(named.at("ctequery"))));
       from.column_names = TH_TRY(texts_at(named, "aliascolnames"));
+      const Tree& query = named.at("ctequery");
+      if (clause.contains("recursive") && query.value("/SelectStmt/op"_json_pointer, "") == "SETOP_UNION" &&
+          allow_only(query.at("SelectStmt"), {"op", "all", "larg", "rarg", "limitOption"})) {
+        TH_TRY(read_recursion(query.at("SelectStmt"), from));
+      } else {
+        from.selects.push_back(TH_TRY(read_subquery(query)));
+      }
       named_.push_back(std::move(from));
     }
+    return {};
+  }
+
+  Result<> read_recursion(const Tree& both, From& from) {
+    if (uses_.size() > kMostRecursions) return bad_sql("it is too long: it has too many recursions");
+    from.recursion = uses_.size();
+    uses_.push_back(0);
+    const Shared start = TH_TRY(read_nested(both.at("larg")));
+    named_.push_back(from);
+    from.selects = {start, TH_TRY(read_nested(both.at("rarg")))};
+    named_.pop_back();
+    from.operation = both.contains("all") ? SetOperation::union_all : SetOperation::unite;
+    if (uses_[from.recursion] > 1) return bad_sql("{} may name itself only once", quoted_text(from.alias));
+    if (uses_[from.recursion] == 1) return {};
+    Select plain = all_of(std::move(from.selects));
+    plain.from[0].operation = std::exchange(from.operation, SetOperation::union_all);
+    plain.distinct = !both.contains("all");
+    from.selects = {std::make_shared<const Select>(std::move(plain))};
+    from.recursion = 0;
     return {};
   }
 
@@ -206,8 +233,12 @@ class SelectReader final : public ExpressionReader {
   }
 
   From find_named(TableName table) {
-    for (const From& named : named_ | std::views::reverse) {
-      if (table.schema.empty() && absl::EqualsIgnoreCase(named.alias, table.name)) return named;
+    for (std::size_t at = named_.size(); table.schema.empty() && at-- > 0;) {
+      if (!absl::EqualsIgnoreCase(named_[at].alias, table.name)) continue;
+      From named = named_[at];
+      named.is_named = at < first_own_named_;
+      if (named.selects.empty()) ++uses_[named.recursion];
+      return named;
     }
     if (table.schema == "public") table.schema.clear();
     tables_.push_back(table);
@@ -257,9 +288,11 @@ class SelectReader final : public ExpressionReader {
                       std::move(offset)};
   }
 
-  std::vector<From> named_;        // By WITH, in the selects that are being read.
-  std::span<const Tree> windows_;  // Of the innermost.
+  std::vector<From> named_;          // By WITH, in the selects that are being read.
+  std::size_t first_own_named_ = 0;  // Of the innermost, as is the next.
+  std::span<const Tree> windows_;
   std::vector<TableName> tables_;
+  std::vector<int> uses_{0};  // By recursion: how often it has named itself.
 };
 
 }  // namespace

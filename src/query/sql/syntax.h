@@ -16,7 +16,7 @@ struct Syntax {
   enum class Kind : std::uint8_t {
     column,    // `name`, of the table `owner` if that is not empty.
     literal,   // The parameter `number`. After IN, it may stand for a list.
-    word,      // `name` is true, false, null, or a unit of EXTRACT.
+    word,      // `name` is true, false, null, or else a text that the reader has made up.
     function,  // `name` of `args`, which are none in count(*). If it is `filtered`, the last is its FILTER.
     cast,      // Of the first of `args` to the type `name`, whose own arguments follow. `owner` is an interval's unit.
     sign,      // The operator `name`, with one or two `args`.
@@ -37,7 +37,7 @@ struct Syntax {
     exists,     // Whether `select` has a row.
     in_select,  // Whether `args` are a row of `select`, or else stand to some row as the operator `name` says.
     array,      // Of `args`.
-    subscript,  // An array and a place.
+    subscript,  // An array, and a place or both ends of a slice.
     field,      // `name` of a record.
   };
 
@@ -77,6 +77,8 @@ struct Over {
   Edge end;
 };
 
+inline constexpr std::uint32_t kMostRecursions = 63;
+
 struct TableName {
   std::string schema;  // Empty for `public`.
   std::string name;
@@ -95,7 +97,10 @@ struct From {
   std::optional<Syntax> function;                      // Likewise.
   bool has_ordinality = false;
   bool is_lateral = false;
-  bool is_named = false;  // By WITH.
+  bool is_named = false;  // By the WITH of a SELECT round this one, whose outer columns it therefore cannot name.
+  // From 1, for a name from WITH RECURSIVE. Its second select has a From of this number without selects, which stands
+  // for the rows of the last step.
+  std::uint32_t recursion = 0;
   std::string alias;
   std::vector<std::string> column_names;
   Join join = Join::comma;
@@ -122,6 +127,7 @@ struct Select {
   std::optional<Syntax> having;
   std::vector<SortClause> sorts;
   std::optional<Syntax> limit;
+  bool keeps_ties = false;
   std::optional<Syntax> offset;
 };
 
