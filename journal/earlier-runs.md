@@ -1,6 +1,6 @@
 # Earlier runs on one machine
 
-These were the published figures up to 0.6.0. All are from b4b186c or earlier, also where a table says "now". The present ones are in
+These were the published figures up to 0.8.0. Those that name no commit are from b4b186c or earlier, also where a table says "now", except from [the slices of 0.8.0](#with-the-slices-of-080) on. The present ones are in
 [docs/performance.md](../docs/performance.md). No run here had a wrong answer; [one void run](void-run.md) had 26 wrong sums.
 
 ## Long windows
@@ -304,3 +304,97 @@ After a restart, a new row with a random key costs 3.2 to 4.7 times as much as o
 | p99, ms | 9.2 | 5.3 | 7.8 | 11.8 | 427 |
 
 Those figures are of bf2fd4cd or earlier. Beside that build on one busy core, class I now costs 27% less and the mix about 5% less. [The journal](fresh-windows.md) has those runs and the roofline.
+
+## With the slices of 0.8.0
+
+Releases up to 0.8.0 kept sums in caches called slices, which [stored sums](../docs/sums.md) replaced. **This section's figures are of those, and were not measured again.** Unless it says otherwise, the runs are of 28574ebb on `share`, behind a gateway of two or three cores.
+
+```sh
+bench/run product --size share --mix history --goodput --start 7000 --step 1.2 --precision 0.06 --probe 4 --unchecked-probes --gateway-cores 3
+```
+
+Each began without slices. The warm-up and the hold take 60 s each, unless a row says otherwise. [A plot](goodput.svg) has this table.
+
+| Case | Goodput | Target | p50; p99, ms | CPU a call, µs: host; gateway | Bytes a row |
+|---|---|---|---|---|---|
+| `history`, the worse run | 6,105 | 10,000 | 12; 216 | 142; 212 | 31.4 |
+| Class J, one merchant through an index, held for 30 s | 7,635 | 10,000 | 18; 373 | 118; 171 | 32.2 |
+| `odd-zone` | 5,477 | 5,000 | 8.9; 40 | 132; 208 | 31.1 |
+| `random-ids` | 4,565 | 5,000 | 6.8; 34 | 159; 233 | 43.0 |
+| Flat data after 110 s, held for 30 | 1,060 | 2,000 | 5.8; 297 | 782; 410 | 25.5 |
+| 500 filters after 110 s, held for 30 | 367 | 5,000 | 3.5; 95 | 2,009; 797 | 29.5 |
+
+A gateway of eight cores took 114-146 µs a call in three runs at 10,000 calls/s, before a nearly empty host. The target is 150.
+
+### Each class with slices, and the peers
+
+Each class is held for 8 s, from stored slices. The [peers](../bench/README.md#the-peers) have rollups and the same one core. DuckDB is the better of them in every class, and this is the better of its two runs.
+In the other, beside the search above, it answered 151 calls/s of the mix.
+
+| Calls/s | Mix | E | F | G | H | I |
+|---|---|---|---|---|---|---|
+| Tallyhost with slices | 6,105 | 7,229 | 16,265 | 9,841 | 3,614 | 725 |
+| Its host's CPU a call, µs | 142 | 62 | 22 | 50 | 162 | 1,280 |
+| DuckDB 1.5.1 | 202 | 1,044 | 305 | 61 | 746 | 99 |
+| ClickHouse 26.7.2.1 | 88 | 396 | 136 | 35 | 251 | 49 |
+| Times the best peer | 30 | 6.9 | 53 | 161 | **4.8** | 7.3 |
+
+The target is 20 times on the mix and 5 times in each class, which H misses. [The journal](fresh-windows.md) has the roofline.
+
+### Restarts, deploys and new filters
+
+From `bench/scenarios --size share` at 2,000 calls/s, and from `bench/run new-filters`. The first three rows are of 28574ebb. The others ran on an Intel Xeon virtual machine that other work kept at a load of over 100,
+so their times are [higher than on an idle one](making-slices.md).
+
+| Case | Result | Target |
+|---|---|---|
+| A restart after `kill -9`, without a page cache, in three runs | 99.9% on time from 4.6, 6.9 and 6.9 s on | 5 s: **missed** twice |
+| A deploy that changes a handler's text | live in 7.8 s, with no miss | 15 s |
+| A deploy that changes `row` | live in 49 s, with no miss | 60 s |
+| Another principal asks for new filters without pause | 100% of the usual calls on time for 15 s, unchecked. 48% while the host was still cold and its disk was saturated | 99.9% |
+| A new filter over 30 days: summary; tops | 68-121; 122-192 ms | 25; 60 ms: **missed** |
+| The same over a year | 0.9-1.8; 1.5-2.3 s | 0.3; 0.7 s: **missed** |
+
+## Faults with slices
+
+The faults of `bench/scenarios --size rack --gateway-cores 1 --variant risky-merchants --seconds 0` at 2,000 calls/s, one after another, with 3 s of load before each. The cluster had 10 cores of an Intel Xeon virtual machine whose load was 50 to 120 on 32.
+**Its files were in memory, so syncs and cold reads were free.** Memory was not capped, and results were kept for two minutes. An ordinary host was 40-60% busy before a fault. The host that fails leads the busiest partition, which has a third of all rows.
+**The builds still had slices.** Each figure is one run of 25,000 to 360,000 calls, of which about 2,600 were compared with the oracle in full and 5,500 or more by bounds or order. None was wrong.
+
+| Fault | Calls missed | Slowest answer, ms | Normal after |
+|---|---|---|---|
+| A host is killed and started | 0; 0 with relays | 174; 173 | 0.5 s; 0.8 s |
+| A host is paused for 3 s | 0; 0 with relays | 333; 366 | 0.2 s; 0.3 s |
+| A host is cut off for 3 s | 0 | 572 | **1.9 s,** against a target of 1 |
+| A host runs a fifth of the time; has slow syncs | 0; 0 | 395; 345 | 0.4 s; at once |
+| A gateway is killed; runs a fifth of the time; has slow syncs | 0; 0; 0 | 235; 501; 721 | within 0.5 s |
+| Hosts stall for 100 to 300 ms | 0 | 401 | |
+| A host starts on an empty disk, 15 s after a deploy of `row` | **22** | 1,588 | 2.6 s |
+| A zone is lost for 20 s | 0 | 275 | **5.2 s,** against 2 |
+| The same with relays, while the hypervisor took up to a third of the cores | **12,825** | 1,591 | |
+| All nodes are killed and started | 6,715 | 1,786 | 99.9% are on time 4.2 s after the start, and the median is normal **11.7 s** after the kill, against 10 |
+| A rolling restart, in 108 s | **1,407** | 1,424 | |
+| A rolling upgrade, in 171 s, begun 10 s after a deploy of `row` | **4,922** | 1,578 | |
+| A deploy that changes a handler | 0 | 214 | live in 27 s, on a gateway of one core |
+| One that changes `row` | 0, **816, 1,620** | 297, 1,044, 1,564 | live in 42 to 54 s |
+| The hosts are doubled, on six more cores | 0 | | |
+
+The target is no miss, but for 0.1% in a pause, a cut or stalls. Shrinking and a restart by zones have no figure. [The journal](standbys.md#with-warm-moves) has the builds, the unchecked runs and the causes of the misses.
+
+With `--mix desk` on the same rack, after 55 s of it, 98.4% of 632 calls of class K were on time, against a target of all. So were all 26 of class L and all of `history`.
+
+## The archive with slices
+
+From `bench/archiving` on `day`, with 12 nodes on 28 cores and 20,000 rows/s, into a folder on their disk. The build still had slices.
+
+| | Result | Target |
+|---|---|---|
+| Lag at 2,000 calls/s; at the goodput | at most 1.0 s; 1.2 s | 10 s |
+| Goodput with it over goodput without, in [five pairs](figures-of-0.7.md#the-archives-cost-in-goodput), three of them on `hour` | 0.81 to 1.08, with a median of 0.98 | 0.95: **not shown** |
+| A first base; a second after 0.38% more rows | 2,220 MiB in 18 s; 100 MiB | |
+| A restore of 112 M rows | 22 s | 5 minutes |
+
+## SQL beside the service
+
+`bench/run product --variant sql` asks the risk service's summaries and tops as [queries](../docs/querying.md). In ten pairs of runs of `history` on `share`, they took the host 0.87 to 1.08 times the service's CPU a call, against a target of 1.5.
+Those runs had slices. The [journal](sql.md#cost-beside-the-risk-service) has each class.

@@ -62,7 +62,7 @@ Calls missed. Other work changed the hosts' code between the rows, and the load 
 | New sheets, 45 s | | | | | 24,013, 8,774 | 15,672 |
 | The same with relays, 25 s | 9,056 | 2,147 | | 2,770 | | |
 | The same without, 20 s | about 3,600 | | | | | |
-| Paced by work, [on a quiet machine](../docs/performance.md#faults) with gateways of two cores | 0, and 46 with relays | 0, 0 | 548 | 0 | 4,531 | 0 |
+| Paced by work, [on a quiet machine](earlier-runs.md#faults-with-slices) with gateways of two cores | 0, and 46 with relays | 0, 0 | 548 | 0 | 4,531 | 0 |
 | The same on the busy one, 25 s | 4,948 | | | | | |
 | That with `rehearsal_percent=0` | 7,569 | | | | | |
 

@@ -86,7 +86,7 @@ A resize, an upgrade at the peak and a restart of all nodes were not run on this
 
 ## With warm moves
 
-[The manual](../docs/performance.md#faults) has the method. Its runs are of 158b2d10, but for these, which are of 89b4d628: the rolling restart, the two deploys without a miss, the doubling, `desk`, and all with relays.
+[The manual](earlier-runs.md#faults-with-slices) has the method. Its runs are of 158b2d10, but for these, which are of 89b4d628: the rolling restart, the two deploys without a miss, the doubling, `desk`, and all with relays.
 The changes are in [dear-moves.md](dear-moves.md), [rehearsal.md](rehearsal.md#deploys) and [retry-storms.md](retry-storms.md#the-first-refusal). Other work made orders cheaper meanwhile, which may be most of the gain for a zone.
 
 | Earlier runs, unchecked but for the first column's last three | 87a2ec45 | With followers' slices in spare time | With the changes above |
