@@ -177,10 +177,8 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   if (lacks && must_take_turns(cost.scanned_rows)) return Again::after_the_making;
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
-  if (setup.may_run_on && (reading.is_large() || (is_large && cost.scanned_rows > few_rows))) {
-    pending.setup.has_large_sums = true;
-    return Served::too_costly;
-  }
+  if (setup.may_run_on && (reading.is_large() || (is_large && cost.scanned_rows > few_rows)))
+    return Again::as_a_running_tally;
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
   std::optional<OrderRun::Outcome> outcome = TH_TRY(reading.run());
@@ -198,6 +196,11 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
     if (!pending->setup.has_large_sums) scans_.Increment();
     pending->setup.served = *reason;
     return pending->fallback(std::move(pending->setup), std::move(pending->done));
+  }
+  // Only a final verdict may set this, as it takes the ranks off what sums give.
+  if (std::get<Again>(verdict) == Again::as_a_running_tally) {
+    pending->setup.has_large_sums = true;
+    return conclude(std::move(pending), Served::too_costly);
   }
   if (std::get<Again>(verdict) == Again::as_dear) {
     pending->setup.dear = true;

@@ -44,7 +44,7 @@ class SumRunner {
     Instant tried_at;
     rows::Misses misses;
   };
-  enum class Again : std::uint8_t { as_dear, after_the_disk, after_the_making };
+  enum class Again : std::uint8_t { as_dear, after_the_disk, after_the_making, as_a_running_tally };
   using Verdict = std::variant<OrderRun::Outcome, Served, Again>;
 
   void submit(std::unique_ptr<Pending> pending);

@@ -54,6 +54,7 @@ class SummingHost : public Host {
   void want_large(bool wants) {
     for (Family& family : families_) family.wants_large = wants;
   }
+  void allow_running_tallies() { may_run_on_ = true; }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took. It stops short of slow functions.
@@ -87,6 +88,7 @@ class SummingHost : public Host {
     };
     OrderRun::Setup setup = setup_for(job, fenced);
     setup.counted = counted;
+    setup.may_run_on = may_run_on_;
     const auto run = [&] {
       return world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
     };
@@ -149,6 +151,7 @@ class SummingHost : public Host {
 
   std::map<std::string, Bytes> copies_;
   bool watches_ = false;
+  bool may_run_on_ = false;
   Demand demand_{env()};
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   std::vector<Family> families_;
@@ -307,6 +310,22 @@ TEST(SumRunner, LargeSeriesAreMadeOnlyWhileWantedAndNoOrderWaitsForThem) {
   EXPECT_LT(host.expect_same(job).value(), 3000U);
 }
 
+// A plan whose reads have missed has more rows than the next attempt's.
+TEST(SumRunner, AnOrderThatWasNearlyLeftToARunningTallyKeepsItsRanks) {
+  SummingHost host(1, 4096);
+  host.load(60'000, 0);
+  host.list(job_for("/uneven", ""));
+  host.want_large(false);
+  host.keep();
+  host.allow_running_tallies();
+  int summed = 0;
+  for (int call = 0; call < 200; ++call) {
+    const std::int64_t from = host.below(host.clock());
+    summed += host.expect_same(job_for("/uneven", window(from, from + 1000 + host.below(700)))) ? 1 : 0;
+  }
+  EXPECT_GT(summed, 0);
+}
+
 TEST(SumRunner, ATopInACompositeOrderIsSummedWhole) {
   SummingHost host(1, 256);
   host.load(6000, 0);
@@ -384,6 +403,24 @@ TEST(SumRunner, AgreesWithAScanInLargeBlocks) {
 }
 
 // Edges span several groups, and windows that start close together share them.
+TEST(SumRunner, NeitherStragglersNorADeadRowHaveABlockScanned) {
+  SummingHost host(4, 16384);
+  host.world().limits().memory_table_rows = 2048;
+  const Job whole = job_for("/sums", "");
+  host.list(whole);
+  for (int row = 0; row < 120'000; ++row) host.insert(row % 250 == 0 ? 40'000 : 0);
+  host.merge_blocks();
+  for (int row = 0; row < 1000; ++row) host.insert(0);
+  host.merge_blocks();
+  for (int back = 1; back < 20; ++back) host.erase(host.clock() - back);
+  host.keep();
+  EXPECT_LT(host.expect_same(whole).value(), 100U);
+  for (int call = 0; call < 20; ++call) {
+    const std::int64_t from = host.below(host.clock());
+    EXPECT_TRUE(host.expect_same(job_for("/sums", window(from - 20'000, from + host.below(host.clock())))));
+  }
+}
+
 TEST(SumRunner, WatchedTopsAgreeWithAScanInLargeBlocks) {
   SummingHost host(3, 16384);
   host.world().limits().memory_table_rows = 2048;
