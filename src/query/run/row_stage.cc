@@ -130,7 +130,7 @@ class RowRun {
       while (const std::uint32_t rows = TH_TRY(source.next_columns(0, cells_))) {
         if ((partition_rows += rows) > budget_.rows) return too_many_rows(budget_);
         for (std::uint32_t first = 0; first < rows; first += batch_rows_)
-          TH_TRY(run_batch(first, std::min(rows - first, batch_rows_)));
+          TH_TRY(run_batch(first, std::min(rows - first, batch_rows_), /*is_chunk=*/rows <= batch_rows_));
       }
       for (auto& [tally, extremes] : extremes_) TH_TRY(emit_extremes(tally, extremes));
     }
@@ -148,7 +148,7 @@ class RowRun {
     return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
   }
 
-  Result<> run_batch(std::uint32_t first, std::uint32_t rows) {
+  Result<> run_batch(std::uint32_t first, std::uint32_t rows, bool is_chunk) {
     numbers_.free_all();
     places_.free_all();
     indexes_.free_all();
@@ -182,7 +182,16 @@ class RowRun {
     for (const std::uint32_t measure : plan_.by_partition->counted_once) TH_TRY(count_once(measure, selected));
     for (const std::uint32_t tally : plan_.by_partition->extremes) note_extremes(tally, selected);
     TH_TRY(meter_.spend(rows * (keys_.size() + measures_.size()) * kUnitsOfAnEmit));
-    return sink_.add({keys_, measures_, dictionaries_.texts()});
+    const bool is_by_row = is_chunk && !plan_.by_partition->is_set && has_one_each(rows);
+    return sink_.add({.keys = keys_, .measures = measures_, .texts = dictionaries_.texts(), .is_by_row = is_by_row});
+  }
+
+  // Entries and values keep the order of their rows, and only a real gives a row several.
+  bool has_one_each(std::uint32_t rows) const {
+    return std::ranges::all_of(keys_, [=](auto keys) { return keys.empty() || keys.size() == rows; }) &&
+           std::ranges::all_of(measures_, [=](const EmittedValues& each) {
+             return each.values.size() == rows && each.indexes.empty();
+           });
   }
 
   // The strings that are lent come first, as EmittedTexts wants.
