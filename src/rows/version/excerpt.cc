@@ -15,8 +15,19 @@ Result<OwnedColumn> read_owned(const Block& block, const Shape& shape, std::uint
 Result<std::vector<std::uint32_t>> find_in_block(const Segment& segment, const Shape& shape, std::uint32_t position,
                                                  const abi::Values& keys) {
   const OwnedColumn column = TH_TRY(read_owned(*segment.block, shape, position, std::nullopt));
-  return select_rows(segment.rows, segment.dead,
-                     [&](Run run, std::uint64_t* mask) { keep_listed(column.view(), run, keys, mask); });
+  const ColumnView& view = column.view();
+  const auto rows_with = [&](const auto& values, const auto& listed) {
+    return select_rows(segment.rows, segment.dead,
+                       [&](Run run, std::uint64_t* mask) { keep_listed(values, run, listed, mask); });
+  };
+  const auto* const texts = std::get_if<std::vector<std::string>>(&keys);
+  if (texts == nullptr || !view.own_codes || view.fixed_codes == 0) return rows_with(view, keys);
+  std::vector<std::int64_t> codes;
+  for (std::uint32_t code = 0; code < view.fixed_codes; ++code) {
+    const std::string_view text(view.text + view.bounds[code], view.text + view.bounds[code + 1]);
+    if (std::binary_search(texts->begin(), texts->end(), text)) codes.push_back(code);
+  }
+  return rows_with(view.values, codes);
 }
 
 Result<Excerpt> Excerpt::read(const Segment& segment, const Shape& shape, std::span<const std::uint32_t> listed,
