@@ -31,7 +31,9 @@ std::size_t most_watched(std::uint32_t keep) { return std::min<std::size_t>(40 *
 std::size_t WatchChoice::sample_keys(std::uint32_t keep) { return std::min<std::size_t>(24 * keep + 128, 8192); }
 
 // Under Zipf's law with an exponent of 0.8, the k-th of 200,000 keys then has some 600 rows.
-std::uint64_t WatchChoice::sample_rows(std::uint32_t keep) { return 16384 * std::clamp<std::uint64_t>(keep, 8, 128); }
+std::uint64_t WatchChoice::sample_rows(std::uint32_t keep) {
+  return 16384 * std::clamp<std::uint64_t>(std::min(keep, 15 + keep / 4), 8, 128);
+}
 
 double WatchChoice::Sample::sure(double gains, double variance, double deviations) const {
   return source.is_certain ? gains : gains - deviations * std::sqrt(variance);

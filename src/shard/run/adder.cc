@@ -40,19 +40,23 @@ void count_entries(FlatTally& tally, std::size_t measure, std::size_t entries, s
             std::span(kEachEntry).first(entries).subspan(repeated), {});
 }
 
-void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts) {
-  if (tally.keys().kind() == abi::KeyKind::integer) return tally.enter(keys);
+void as_coded_texts(std::span<const std::int64_t> keys, const EmittedTexts& texts,
+                    absl::FunctionRef<void(const CodedTexts&)> use) {
   const auto text_of = [&](std::int64_t code) { return texts[code]; };
   const EmittedTexts::Dictionary* const holder = keys.empty() ? nullptr : texts.holder_of(keys.front());
   if (holder != nullptr && holder->lexicon != nullptr) {
     const auto [lowest, highest] = extremes_of(keys);
     if (lowest >= holder->first_code && texts.holder_of(highest) == holder) {
       const std::uint32_t codes = holder->lexicon->codes();
-      return tally.enter(CodedTexts{keys, codes, text_of, holder->lexicon->edition(), codes, holder->first_code,
-                                    /*is_of_lexicon=*/true});
+      return use({keys, codes, text_of, holder->lexicon->edition(), codes, holder->first_code, /*is_of_lexicon=*/true});
     }
   }
-  tally.enter(CodedTexts{keys, texts.size(), text_of, texts.edition(), texts.lasting_codes()});
+  use({keys, texts.size(), text_of, texts.edition(), texts.lasting_codes()});
+}
+
+void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts) {
+  if (tally.keys().kind() == abi::KeyKind::integer) return tally.enter(keys);
+  as_coded_texts(keys, texts, [&](const CodedTexts& coded) { tally.enter(coded); });
 }
 
 bool enter_pairs(FlatTally& tally, const Emitted& emitted, std::size_t position) {

@@ -6,6 +6,9 @@
 
 namespace th {
 
+// Gives `use` the byte keys of some entries, by the codes that last longest.
+void as_coded_texts(std::span<const std::int64_t> keys, const EmittedTexts& texts,
+                    absl::FunctionRef<void(const CodedTexts&)> use);
 // Starts a batch with the keys that a function has emitted to the tally.
 void enter_keys(FlatTally& tally, std::span<const std::int64_t> keys, const EmittedTexts& texts);
 // The same if they came as pairs, and otherwise false.

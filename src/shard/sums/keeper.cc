@@ -21,6 +21,7 @@ constexpr Duration kBetweenLooksForAWorker = 1ms;
 // A busy worker's results reach the loop some milliseconds late, and a step may take less. So while calls lack sums,
 // each step queues the next by itself, for this long.
 constexpr Duration kLongestRunOfSteps = 50ms;
+constexpr Duration kCalmBeforeARush = 3s;
 
 }  // namespace
 
@@ -158,6 +159,7 @@ void Keeper::tick() {
   next_tick_.start(is_idle_ ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
   has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
   if (!is_composed() || families_->wanted_large != demand_.wanted_large() ||
+      (families_->stays_coarse && !demand_.is_lacking()) ||
       (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) {
     compose();
   }
@@ -175,6 +177,7 @@ void Keeper::compose() {
       Families::of(*menus_.menu(), demand_.wanted_large(), *cluster_.catalog(), artifacts_, env_.limits));
   // A step would take the stored sums of the missing families for leftovers.
   if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.sums_patience) return;
+  if (families_ && demand_.is_lacking()) families->stay_coarse(*families_);
   composing_ = true;
   scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front,
                     [this, &loop = env_.loop, families, began = env_.loop.now()]() mutable {
@@ -185,6 +188,7 @@ void Keeper::compose() {
                         if (families_ && families_->wanted_large != families->wanted_large) {
                           for (auto& [name, kept] : kept_) kept.is_due = true;
                         }
+                        if (!families_ || !families_->has_the_sums_of(*families)) changed_at_ = began;
                         families_ = families;
                         ahead_.set(shelf_, families);
                         if (std::exchange(is_idle_, false)) next_tick_.start(kBetweenTicks, [this] { tick(); });
@@ -258,19 +262,24 @@ void Keeper::dispatch() {
     ready.emplace_back(pace_of(name, kept), is_led, is_led ? last_turn_ - kept.turn : 0, name);
   }
   std::ranges::sort(ready, std::greater());
-  bool holds_back = on_workers_ > 0;
+  bool holds_back = on_workers() + running(Pace::rushed) > 0;
   for (const auto& [pace, is_led, waited, name] : ready) {
     if (pace == Pace::spare) {
-      if (!in_spare_time_ && (is_led || (!holds_back && among_expensive_ == 0))) start(name, pace);
+      if (running(pace) == 0 && (is_led || (!holds_back && running(Pace::expensive) == 0))) start(name, pace);
       return;
     }
     if (pace == Pace::expensive) {
-      if (!holds_back && among_expensive_ < env_.executor.width(Pool::scan)) start(name, pace);
+      if (!holds_back && running(pace) < env_.executor.width(Pool::scan)) start(name, pace);
       continue;
     }
     holds_back = true;
-    if (on_workers_ >= env_.executor.width(Pool::scan)) continue;
-    const bool has_waited = on_workers_ == 0 && env_.loop.now() >= stepped_at_ + kLongestWaitForAWorker;
+    if (pace == Pace::lacked && is_rushing() && running(Pace::rushed) < env_.executor.width(Pool::storage)) {
+      TH_PROBE("sums.step_rushed");
+      start(name, Pace::rushed);
+      continue;
+    }
+    if (on_workers() >= env_.executor.width(Pool::scan)) continue;
+    const bool has_waited = on_workers() == 0 && env_.loop.now() >= stepped_at_ + kLongestWaitForAWorker;
     if (pace == Pace::lacked || has_waited || scheduler_.idle_workers() > 0) {
       start(name, pace);
     } else if (!next_dispatch_.pending()) {
@@ -278,6 +287,9 @@ void Keeper::dispatch() {
     }
   }
 }
+
+// Calls have to get through for the menu to settle, and each change of it repeats some of the making.
+bool Keeper::is_rushing() const { return demand_.is_starved() && env_.loop.now() >= changed_at_ + kCalmBeforeARush; }
 
 void Keeper::start(Name name, Pace pace) {
   Kept& kept = kept_.at(name);
@@ -293,35 +305,31 @@ void Keeper::start(Name name, Pace pace) {
   kept.is_running = true;
   kept.turn = ++last_turn_;
   kept.is_due = false;
+  ++running(pace);
   if (pace == Pace::spare) {
-    in_spare_time_ = true;
     return spare_.run([this, step] { step->is_done = step->take(env_, shelf_); }, [this, step] { finish(*step); });
   }
-  ++(pace == Pace::expensive ? among_expensive_ : on_workers_);
-  submit(step, pace == Pace::lacked && !step->purges ? env_.loop.now() + kLongestRunOfSteps : Instant::min());
+  submit(step, pace >= Pace::lacked && !step->purges ? env_.loop.now() + kLongestRunOfSteps : Instant::min());
 }
 
 // On any thread.
 void Keeper::submit(std::shared_ptr<Step> step, Instant goes_on_until) {
-  const Scheduler::Place place = step->pace == Pace::expensive ? Scheduler::Place::dear : Scheduler::Place::back;
-  scheduler_.submit(kKeeperFlow, {}, place, [this, step = std::move(step), goes_on_until]() mutable {
+  const Pace pace = step->pace;
+  Task work = [this, step = std::move(step), goes_on_until]() mutable {
     step->is_done = step->take(env_, shelf_);
     if (step->is_done == false && !step->is_slow && env_.loop.now() < goes_on_until)
       return submit(std::move(step), goes_on_until);
     env_.loop.post([this, step = std::move(step)] { finish(*step); });
-  });
+  };
+  if (pace == Pace::rushed) return env_.executor.post(Pool::storage, std::move(work));
+  scheduler_.submit(kKeeperFlow, {}, pace == Pace::expensive ? Scheduler::Place::dear : Scheduler::Place::back,
+                    std::move(work));
 }
 
 void Keeper::finish(const Step& step) {
   steps_.Increment();
-  if (step.pace == Pace::spare) {
-    in_spare_time_ = false;
-  } else if (step.pace == Pace::expensive) {
-    --among_expensive_;
-  } else {
-    --on_workers_;
-    stepped_at_ = env_.loop.now();
-  }
+  --running(step.pace);
+  if (step.pace >= Pace::awaited) stepped_at_ = env_.loop.now();
   Kept& kept = kept_.at(step.name);
   kept.is_running = false;
   kept.room = step.room;

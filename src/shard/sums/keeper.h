@@ -55,6 +55,7 @@ class Keeper {
     expensive,  // It may take long, and spares expensive calls their scans. So it shares their threads.
     awaited,    // On any idle worker. Without one it takes a step every now and then.
     lacked,     // Calls scan for want of it, so it gets a principal's share of the workers.
+    rushed,     // Many calls do. Some steps then run ahead of calls too, which so keep about a third of the cores.
   };
 
   // One table of one replica.
@@ -92,8 +93,11 @@ class Keeper {
   void purge_sums(Done<> done);
   void end_purges();
 
+  unsigned& running(Pace pace) { return running_[std::to_underlying(pace)]; }
+  unsigned on_workers() { return running(Pace::awaited) + running(Pace::lacked); }
   bool is_on() const { return env_.limits.partial_cache_bytes > 0; }
   bool is_composed() const;
+  bool is_rushing() const;
   bool leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
   std::vector<PartitionId> held_partitions() const;
   const Families::OfTable* families_of(TableId table) const;
@@ -114,16 +118,15 @@ class Keeper {
 
   std::shared_ptr<const Families> families_;  // Null until the artifacts of the last run's menu are loaded.
   bool composing_ = false;
-  Instant composed_at_;       // When their artifacts were looked up.
+  Instant composed_at_;  // When their artifacts were looked up.
+  Instant changed_at_;
   bool has_settled_ = false;  // Until then, a table without families may only be missing from an old menu.
 
   std::map<Name, Kept> kept_;
   std::map<PartitionId, Instant> coming_;  // Since when.
   Instant stepped_at_;
   std::uint64_t last_turn_ = 0;
-  unsigned on_workers_ = 0;
-  unsigned among_expensive_ = 0;
-  bool in_spare_time_ = false;
+  std::array<unsigned, std::to_underlying(Pace::rushed) + 1> running_{};  // Steps, by their pace.
 
   std::vector<Done<>> purges_;
   Instant purge_hurries_from_;

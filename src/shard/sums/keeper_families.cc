@@ -24,6 +24,25 @@ Families Families::of(const Menu& menu, std::set<SumsKey> wanted_large, const Ca
   return all;
 }
 
+void Families::stay_coarse(const Families& earlier) {
+  std::set<SumsKey> coarse;
+  for (const auto& [id, table] : earlier.tables) {
+    for (const Family& family : table.families) {
+      if (family.is_coarse) coarse.insert(family.item->key);
+    }
+  }
+  for (auto& [id, table] : tables) {
+    for (Family& family : table.families) {
+      if (!family.is_coarse && coarse.contains(family.item->key)) family.is_coarse = stays_coarse = true;
+    }
+  }
+}
+
+bool Families::has_the_sums_of(const Families& other) const {
+  const auto signature = [](const auto& table) { return table.second.signature; };
+  return std::ranges::equal(tables, other.tables, {}, signature, signature);
+}
+
 void Families::verify() {
   for (auto& [id, table] : tables) {
     std::erase_if(table.families,

@@ -24,10 +24,14 @@ struct Families {
   // Then on a worker, as it runs guests. It leaves out any whose job does not have its key, since the sums are looked
   // up by that alone.
   void verify();
+  // Before it is shared. The menu's order changes often at first, and each family that becomes fine costs a pass.
+  void stay_coarse(const Families& earlier);
+  bool has_the_sums_of(const Families& other) const;
 
   Menu::Edition edition;
   std::set<SumsKey> wanted_large;
   std::map<TableId, OfTable> tables;
+  bool stays_coarse = false;     // Some family is coarse only for that reason.
   bool lacks_artifacts = false;  // Some item was left out because its artifact is not loaded.
   bool awaits_loading = false;   // And that artifact is live, and has not failed to load.
 };

@@ -1,5 +1,7 @@
 #include "shard/sums/menu_demand.h"
 
+#include <cmath>
+
 #include "base/codec.h"
 #include "base/limits.h"
 
@@ -10,7 +12,11 @@ namespace {
 constexpr std::size_t kMostUnlisted = 4096;
 constexpr std::size_t kMostJobBytes = 16_KiB;
 constexpr std::uint32_t kOrdersToRepeat = 2;
+// While many sums are being made, one more costs little, and a pass of its own afterwards a lot. Few calls get through
+// then, so the usual worth would take a minute to show.
+constexpr std::uint64_t kWorthJoining = kWorthWanting / 32;
 constexpr Duration kLackedFor = 500ms;
+constexpr double kOrdersOfAShare = 128;
 // Finding an order's worth reads a line for each block, which is a tenth of what an order with sums costs.
 constexpr std::uint32_t kWeighOneIn = 16;
 // Sums leave about this part of a block to be read at a window's edges.
@@ -58,6 +64,8 @@ void Demand::count(const Job& job, const Subject& subject, std::span<const rows:
     }
     return count_unmet(counted, job, subject, worth);
   }
+  lacking_share_.store(std::lerp(lacking_share_.load(), lacked ? 1 : 0, 1 / kOrdersOfAShare),
+                       std::memory_order_relaxed);
   if (lacked) lacking_until_ = env_.loop.now() + kLackedFor;
   if (lacked && lacked_.insert(subject.key).second && lacked_.size() == 1) env_.loop.post(hear_lacked_);
   Counted& counted = counts_[subject.key];
@@ -81,7 +89,8 @@ void Demand::count_large(const Subject& subject, std::span<const rows::TableVers
 
 void Demand::count_unmet(Counted& counted, const Job& job, const Subject& subject, std::uint64_t worth) {
   counted.unmet_worth += worth;
-  if (counted.orders < kOrdersToRepeat || counted.unmet_worth < counted.next_wish) return;
+  const std::uint64_t rebate = is_starved() ? kWorthWanting - kWorthJoining : 0;
+  if (counted.orders < kOrdersToRepeat || counted.unmet_worth + rebate < counted.next_wish) return;
   counted.next_wish = counted.unmet_worth + kWorthWanting;
   MenuItem item = item_for(job, subject);
   if (encode(item.job).size() > kMostJobBytes) return;

@@ -43,6 +43,8 @@ class Demand {
 
   // Whether an order has lately lacked the sums of a key on the menu.
   bool is_lacking() const { return env_.loop.now() < lacking_until_.load(); }
+  // Whether so many of them have that the host fails at its job.
+  bool is_starved() const { return is_lacking() && lacking_share_ > 0.1; }
   // For each order that adds up a whole window of a key that has too many keys for usual series. A large series takes a
   // pass over the table for that key alone, so it is made only once such orders have added up to as much.
   void count_large(const Subject& subject, std::span<const rows::TableVersion* const> tables);
@@ -82,7 +84,8 @@ class Demand {
   std::function<void()> hear_wanted_ = [] {};
   std::function<void()> hear_lacked_ = [] {};
   std::atomic<Instant> lacking_until_ = Instant::min();
-  std::mutex mutex_;  // Guards the rest.
+  std::atomic<double> lacking_share_ = 0;  // Of the latest few hundred.
+  std::mutex mutex_;                       // Guards the rest.
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   absl::node_hash_map<SumsKey, Counted> counts_;
   std::set<SumsKey> lacked_;

@@ -52,6 +52,22 @@ class Demanding : public testing::Test {
   rows::TableVersion table_;
 };
 
+TEST_F(Demanding, WhileManyOrdersLackSumsAFilterJoinsTheMakingSooner) {
+  constexpr Range kWeek{980, 999};
+  list(1);
+  for (int call = 0; call < 100; ++call) ask(1, kYear, /*lacked=*/call % 20 == 0);
+  EXPECT_FALSE(demand.is_starved());
+  for (int call = 0; call < 2; ++call) ask(2, kWeek);
+  EXPECT_THAT(demand.take_uses(false), IsEmpty());
+  for (int call = 0; call < 100; ++call) ask(1, kYear);
+  EXPECT_TRUE(demand.is_starved());
+  ask(2, kWeek);
+  ask(3, kWeek);
+  EXPECT_THAT(demand.take_uses(false), SizeIs(1));
+  world.run_for(1s);
+  EXPECT_FALSE(demand.is_starved());
+}
+
 TEST_F(Demanding, LargeSeriesAreWantedOnceOrdersHaveAddedUpATableAndUntilTheyStop) {
   list(1);
   for (int call = 0; call < 1000; ++call) add_up(1, kDay);

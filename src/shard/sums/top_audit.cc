@@ -18,6 +18,7 @@ constexpr std::size_t kTellingPeriods = 2;
 
 // A filter that passes few rows has up to so many times as many read.
 constexpr std::uint64_t kMostForRareFilters = 12;
+constexpr std::uint64_t kMostRowsOfASurvey = 1 << 22;
 constexpr std::uint64_t kLeastRowsOfAPartition = 1024;
 // The rows of a block for each key that is cheaper to sum whole than to watch: 128 keys by default.
 constexpr std::uint32_t kBlockRowsForAWholeKey = 1024;
@@ -56,10 +57,12 @@ std::uint32_t TopAudit::longest_top() const {
 }
 
 TakeSurvey TopAudit::request(std::size_t partitions) const {
-  const std::uint64_t rows = WatchChoice::sample_rows(longest_top()) / std::max<std::size_t>(partitions, 1);
+  const std::uint64_t matching = WatchChoice::sample_rows(longest_top());
+  const std::uint64_t rows = matching / std::max<std::size_t>(partitions, 1);
   return {.job = scope_.job,
           .period = period_at(period_),
-          .rows = std::max(rows, kLeastRowsOfAPartition) * std::min(rarity_, kMostForRareFilters),
+          .rows = std::max(rows, kLeastRowsOfAPartition) *
+                  std::min({rarity_, kMostForRareFilters, kMostRowsOfASurvey / matching}),
           .most_keys = static_cast<std::uint32_t>(WatchChoice::sample_keys(longest_top())),
           .is_urgent = scope_.is_urgent};
 }

@@ -3,6 +3,7 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "rows/scan/table_scan.h"
+#include "shard/run/adder.h"
 #include "shard/run/stage_run.h"
 #include "shard/sums/menu.h"
 #include "shard/sums/top_cells.h"
@@ -34,6 +35,7 @@ class Sampler final : public RowSource, public EmitSink {
       if (can_watch(layout, rank_at(request.job.ranks, tally))) {
         survey_.tops.push_back({{tally, measure, measures, layout.ranking == abi::Ranking::local}, layout.key_kind});
         sums_.emplace_back(layout.key_kind);
+        codes_.emplace_back();
       }
       measure += measures;
     }
@@ -94,10 +96,13 @@ class Sampler final : public RowSource, public EmitSink {
     for (std::size_t top = 0; top < sums_.size(); ++top) {
       const TopLayout::Listed& listed = survey_.tops[top].listed;
       KeySet& keys = sums_[top].keys();
-      std::uint32_t* next = numbers.data();
-      keys.kind() == abi::KeyKind::bytes
-          ? for_each_text(emitted, listed.tally, [&](std::string_view key) { *next++ = keys.insert(key); })
-          : keys.insert(emitted.keys[listed.tally], std::span(numbers).first(emitted.keys[listed.tally].size()));
+      const std::span<const std::int64_t> entries = emitted.keys[listed.tally];
+      const auto numbered = std::span(numbers).first(entries.size());
+      const auto number_texts = [&](const CodedTexts& texts) {
+        codes_[top][texts.is_of_lexicon ? 1 : 0].number(texts, keys, numbered);
+      };
+      keys.kind() == abi::KeyKind::bytes ? as_coded_texts(entries, emitted.texts, number_texts)
+                                         : keys.insert(entries, numbered);
       const EmittedValues& scores = emitted.measures[listed.first_measure];
       for (std::size_t at = 0; at < scores.values.size(); ++at)
         sums_[top].add(numbers[scores.entries[at]], weight_ * static_cast<double>(scores.values[at]));
@@ -125,7 +130,8 @@ class Sampler final : public RowSource, public EmitSink {
 
   const TakeSurvey& request_;
   Survey survey_;
-  std::vector<SampleSum> sums_;  // By top.
+  std::vector<SampleSum> sums_;                    // By top.
+  std::vector<std::array<CodeNumbers, 2>> codes_;  // Likewise. Those of a lexicon outlast a block.
   std::vector<Run> runs_;
   std::size_t next_run_ = 0;
   double weight_ = 0;
