@@ -14,9 +14,11 @@ namespace {
 
 using Outcome = OrderRun::Outcome;
 
-// The first search for the latest rows reads about this many rows for each that it wants, and each later one at most
-// this many times as far back as the last.
+// The first search for the latest rows reads about this many rows for each that it wants, in case a filter drops most.
+// Without one, each costs a key, so it reads only so many beyond twice the wanted.
 constexpr double kRowsForEachWanted = 256;
+constexpr double kMostSpareRows = 8192;
+// Each later search goes at most this many times as far back as the last.
 constexpr double kMostGrowth = 32;
 // A scan for a running partial goes on for this long when its call has ended, so that a retry finds the partial. Only
 // so many do at once.
@@ -106,7 +108,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     part_.served = Served::index;
     part_.most_keys = most_latest_keys();
     extent_ = extent_of(part_);
-    look_back(kRowsForEachWanted * orderings_[0].keep / extent_.rows_per_unit);
+    const double wanted = orderings_[0].keep;
+    look_back(std::min(kRowsForEachWanted * wanted, 2 * wanted + kMostSpareRows) / extent_.rows_per_unit);
   }
 
  private:
