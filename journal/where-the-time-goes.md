@@ -141,7 +141,7 @@ A summary of all rows at the end counted the 39,972,321,900 that had been writte
 
 Our wrong guess was that the busiest partition or the gateways would bind, as they had before. [`true-host`](true-host.md) takes a steady fifth of three cores. The fleet needs one host in twenty to lose half, in spells, and to pay twice as much for each message and read.
 
-On one host `tallyhost_shard_rows_total` jumped by about 2^64, so some order reports more cached rows than rows. We did not find which.
+On one host `tallyhost_shard_rows_total` jumped by about 2^64, as a list that failed in a partition reported no rows there, and those that kept sums had spared it were still subtracted. The metric now adds up the rows that were read.
 
 ## For the next run
 
