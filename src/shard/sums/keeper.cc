@@ -22,6 +22,10 @@ constexpr Duration kBetweenLooksForAWorker = 1ms;
 // each step queues the next by itself, for this long.
 constexpr Duration kLongestRunOfSteps = 50ms;
 constexpr Duration kCalmBeforeARush = 3s;
+// A low priority spares calls neither the disk nor a hypervisor that stops busy machines first. So while there are
+// calls, followers get a third of a lone core at most.
+constexpr int kRestForAFollowersStep = 2;
+constexpr Duration kCallsGoOnFor = 1s;
 
 }  // namespace
 
@@ -41,6 +45,7 @@ struct Keeper::Step {
   Room room;
   Result<bool> is_done;
   bool is_slow = false;  // As Kept::is_slow, after the step.
+  Duration took{};       // In spare time.
 };
 
 Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
@@ -265,7 +270,10 @@ void Keeper::dispatch() {
   bool holds_back = on_workers() + running(Pace::rushed) > 0;
   for (const auto& [pace, is_led, waited, name] : ready) {
     if (pace == Pace::spare) {
-      if (running(pace) == 0 && (is_led || (!holds_back && running(Pace::expensive) == 0))) start(name, pace);
+      if (running(pace) > 0 || (!is_led && (holds_back || running(Pace::expensive) > 0))) return;
+      const Duration rest = is_led ? 0us : followers_rest_until_ - env_.loop.now();
+      if (rest <= 0us) start(name, pace);
+      if (rest > 0us && !next_dispatch_.pending()) next_dispatch_.start(rest, [this] { dispatch(); });
       return;
     }
     if (pace == Pace::expensive) {
@@ -307,7 +315,12 @@ void Keeper::start(Name name, Pace pace) {
   kept.is_due = false;
   ++running(pace);
   if (pace == Pace::spare) {
-    return spare_.run([this, step] { step->is_done = step->take(env_, shelf_); }, [this, step] { finish(*step); });
+    Task work = [this, step] {
+      const Instant began = env_.loop.now();
+      step->is_done = step->take(env_, shelf_);
+      step->took = env_.loop.now() - began;
+    };
+    return spare_.run(std::move(work), [this, step] { finish(*step); });
   }
   submit(step, pace >= Pace::lacked && !step->purges ? env_.loop.now() + kLongestRunOfSteps : Instant::min());
 }
@@ -326,10 +339,19 @@ void Keeper::submit(std::shared_ptr<Step> step, Instant goes_on_until) {
                     std::move(work));
 }
 
+void Keeper::rest_after(Duration took) {
+  const Instant now = env_.loop.now();
+  if (const Duration busy = scheduler_.busy(); std::exchange(seen_busy_, busy) != busy) calls_seen_at_ = now;
+  if (now < calls_seen_at_ + kCallsGoOnFor)
+    followers_rest_until_ =
+        now + std::min(kRestForAFollowersStep * took / env_.executor.width(Pool::scan), kBetweenTicks);
+}
+
 void Keeper::finish(const Step& step) {
   steps_.Increment();
   --running(step.pace);
   if (step.pace >= Pace::awaited) stepped_at_ = env_.loop.now();
+  if (step.pace == Pace::spare && !step.is_led) rest_after(step.took);
   Kept& kept = kept_.at(step.name);
   kept.is_running = false;
   kept.room = step.room;

@@ -89,6 +89,7 @@ class Keeper {
   void dispatch();
   void start(Name name, Pace pace);
   void submit(std::shared_ptr<Step> step, Instant goes_on_until);
+  void rest_after(Duration took);
   void finish(const Step& step);
   void purge_sums(Done<> done);
   void end_purges();
@@ -125,6 +126,9 @@ class Keeper {
   std::map<Name, Kept> kept_;
   std::map<PartitionId, Instant> coming_;  // Since when.
   Instant stepped_at_;
+  Duration seen_busy_{};
+  Instant calls_seen_at_ = Instant::min();
+  Instant followers_rest_until_;
   std::uint64_t last_turn_ = 0;
   std::array<unsigned, std::to_underlying(Pace::rushed) + 1> running_{};  // Steps, by their pace.
 
