@@ -154,6 +154,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) | keeping a copied cluster out of the original's archive | Current |
 | [stages-in-copies-and-purges.md](stages-in-copies-and-purges.md) | stages in backups, archives and purges | Current |
 | [status-without-a-lease.md](status-without-a-lease.md) | which tokens open the status while the catalog has no leader | Current |
+| [changing-columns.md](changing-columns.md) | renaming, widening and dropping columns without a rewrite, and a replacement's new schema | Current |
 | [standby.md](standby.md) | a second cluster that follows the archive, and its promotion | Current |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster | Current, but for sending writes again: see [archive.md](archive.md) |
 | [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore | Replaced by [archive.md](archive.md) |

@@ -9,6 +9,7 @@
 #include "cluster/routing/proposer.h"
 #include "ingest/read/table_reader.h"
 #include "partition/partition.h"
+#include "rows/column/history.h"
 #include "shard/sums/keeper_protocol.h"
 
 namespace th {
@@ -156,15 +157,16 @@ class Purge : public std::enable_shared_from_this<Purge> {
     change(AbandonStage{table_, stage->table.id}, [](Purge& purge) { purge.await_drops(); });
   }
 
-  // Those of a voided stage or a swapped-out generation must be in the logs before the fences.
+  // Those of a voided stage, a swapped-out generation or a column must be in the logs before the fences.
   void await_drops(unsigned polls_left = kAskTimeout / kDropPoll) {
     const auto is_pending = [&now = parts_.cluster.catalog()->table_jobs](const auto& job) {
       const auto still = now.find(job.first);
-      return job.second.drop && still != now.end() && still->second.table.id == job.second.table.id;
+      return (job.second.drop || last_change(job.second.table.schema) != 0) && still != now.end() &&
+             still->second.table.id == job.second.table.id;
     };
     if (std::ranges::none_of(catalog_->table_jobs, is_pending)) return fence();
     if (polls_left == 0)
-      return done_(fail(Code::unavailable, "table_pending", "the drop of a table has yet to reach every partition"));
+      return done_(fail(Code::unavailable, "table_pending", "a drop has yet to reach every partition"));
     parts_.env.loop.start_timer(kDropPoll,
                                 [self = shared_from_this(), polls_left] { self->await_drops(polls_left - 1); });
   }
