@@ -9,7 +9,7 @@ from typing import Any
 from conftest import StartCluster
 from exports import table_rows
 from fees import SMALL_BLOCKS, alter, ask, drop, first_columns, refusal, rename, schema_of, time_of
-from fees import services as services  # noqa: PLC0414
+from fees import services as services
 from harness import Cluster, eventually
 from small_tables import create, create_with, stored
 from test_erasure import holders
@@ -173,3 +173,32 @@ def test_a_replacement_takes_a_new_schema(
     cluster.cli(*command(price="string"))
     assert ask(cluster, "select price, count(*) as n from fees group by price") == [{"price": "free", "n": 300}]
     assert cluster.call("fees/sums", {}).ok() == {"x": {"a": 300, "b": 600}}
+
+
+def test_a_node_that_has_missed_the_changes_misplaces_nothing(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(gateways=3, partitions=3)
+    columns = [{"name": name, "type": "int32"} for name in ("k", "v", "w")]
+    table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k"]})
+    late = cluster.ids[-1]
+    write(cluster, table, {"v": 1, "w": 2}, node=late).ok()
+    cluster.pause(late)
+    for old, new in (("v", "passing"), ("w", "v"), ("passing", "w")):
+        rename(cluster, table, old, new).ok()
+    alter(cluster, table, "v", type="int64", nullable=True).ok()
+    cluster.insert(table, [{"k": 2, "w": 3}])
+    rows, key = [{"k": 3, "v": 5, "w": 6}], {"Idempotency-Key": "late"}
+    question = {"sql": f"select count(v) as n, sum(v) as v from {table} where k < 3"}
+    with (
+        cluster.queued(late, "POST", f"/v1/tables/{table}/rows", rows, key) as written,
+        cluster.queued(late, "POST", "/v1/query", question) as answered,
+    ):
+        cluster.resume(late)
+        answer = answered()
+        assert answer.retryable or answer.ok()["rows"] == [{"n": 1, "v": 2}]
+        assert written().status in (200, 503, 504)
+    cluster.insert(table, rows, headers=key, node=late)
+    assert ask(cluster, f"select v, w from {table} order by k") == [
+        {"v": 2, "w": 1},
+        {"v": None, "w": 3},
+        {"v": 5, "w": 6},
+    ]

@@ -18,7 +18,7 @@ import pytest
 from archives import now
 from conftest import StartCluster
 from fees import SMALL_BLOCKS, Column, ask, drop, first_columns, refusal, rename, schema_of, time_of
-from fees import services as services  # noqa: PLC0414
+from fees import services as services
 from harness import Cluster, Response
 from test_standby import await_current
 

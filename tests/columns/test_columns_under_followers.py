@@ -9,7 +9,7 @@ from feeds import MOVING
 from fees import alter, drop, refusal, rename
 from harness import Cluster
 from pairs import NOTED, Pair
-from pairs import server as server  # noqa: PLC0414
+from pairs import server as server
 from servers import Kafka, Postgres, following
 from small_tables import create
 
