@@ -126,7 +126,8 @@ struct Node::Parts {
       }
     });
     bus.serve<sums::PrepareSwap>([this](NodeId /*from*/, sums::PrepareSwap swap, Done<bool> reply) {
-      reply(succession.prepare_swap(swap.table, swap.stage));
+      const TableInfo* const stage = cluster.catalog()->find_table(swap.stage).second;
+      reply(stage != nullptr && succession.prepare_swap(swap.table, *stage));
     });
     bus.serve<sums::PurgeSums>([this](NodeId /*from*/, sums::PurgeSums /*order*/, Done<bool> done) {
       sums_keeper.purge([done = std::move(done)](const Result<>& purged) mutable {

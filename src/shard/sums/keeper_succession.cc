@@ -20,8 +20,8 @@ Succession::Succession(Env& env, Artifacts& artifacts, MenuCopy& menus, const Ke
   });
 }
 
-bool Succession::prepare_swap(TableId table, TableId stage) {
-  std::shared_ptr<bool>& is_preparing = stages_[stage];
+bool Succession::prepare_swap(TableId table, const TableInfo& stage) {
+  std::shared_ptr<bool>& is_preparing = stages_[stage.id];
   if (!is_preparing) {
     is_preparing = std::make_shared<bool>(true);
     prepare(heirs_of_swap(*menus_.menu(), artifacts_, table, stage), [is_preparing] { *is_preparing = false; });

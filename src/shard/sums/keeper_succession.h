@@ -13,7 +13,7 @@ class Succession {
   Succession(Env& env, Artifacts& artifacts, MenuCopy& menus, const Keeper& keeper);
 
   // Call it again and again. Returns whether to wait.
-  bool prepare_swap(TableId table, TableId stage);
+  bool prepare_swap(TableId table, const TableInfo& stage);
   void forget_stage(TableId stage) { stages_.erase(stage); }
   // Once, after the start: these are what release 0.8.0 kept being asked.
   void inherit(std::vector<Job> jobs);

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "shard/run/find_program.h"
 #include "shard/run/heir.h"
+#include "shard/sums/family.h"
 
 namespace th::sums {
 
@@ -21,11 +22,14 @@ std::vector<Heir> heirs_of_deploy(const Menu& menu, const Artifacts& artifacts, 
   return heirs;
 }
 
-std::vector<Heir> heirs_of_swap(const Menu& menu, const Artifacts& artifacts, TableId table, TableId stage) {
+std::vector<Heir> heirs_of_swap(const Menu& menu, const Artifacts& artifacts, TableId table, const TableInfo& stage) {
   std::vector<Heir> heirs;
   for (const Menu::Item& item : menu.items()) {
-    auto program = item->table() == table ? find_program(artifacts, item->job) : nullptr;
-    if (program) heirs.emplace_back(item, item->job, std::move(program)).job.inputs[0].table = stage;
+    Columns used;  // A new schema may lack some.
+    add_columns(item->job.inputs[0], used);
+    const bool fits = std::ranges::all_of(used, [&](ColumnId id) { return stage.schema.find(id) != nullptr; });
+    auto program = item->table() == table && fits ? find_program(artifacts, item->job) : nullptr;
+    if (program) heirs.emplace_back(item, item->job, std::move(program)).job.inputs[0].table = stage.id;
   }
   return heirs;
 }

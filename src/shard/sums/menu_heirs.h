@@ -15,7 +15,7 @@ struct Heir {
 
 // Both on the loop.
 std::vector<Heir> heirs_of_deploy(const Menu& menu, const Artifacts& artifacts, const Digest& live, const Digest& next);
-std::vector<Heir> heirs_of_swap(const Menu& menu, const Artifacts& artifacts, TableId table, TableId stage);
+std::vector<Heir> heirs_of_swap(const Menu& menu, const Artifacts& artifacts, TableId table, const TableInfo& stage);
 
 // For MenuCopy::propose(). It runs guests, so it belongs on a worker. One whose function fails is left out.
 std::vector<Use> wishes_for(std::vector<Heir> heirs);
