@@ -148,6 +148,18 @@ def test_a_file_without_keys_keeps_its_record(cluster: Cluster, tmp_path: Path) 
     drop(cluster, table, "w").ok()
 
 
+def test_a_file_with_a_dropped_column_brings_no_deleted_row_back(cluster: Cluster, tmp_path: Path) -> None:
+    table, path = create_with(cluster, v="string"), tmp_path / "rows.csv"
+    path.write_text("k,id,v\n1,1,x\n2,2,x\n")
+    cluster.cli("load", table, path)
+    cluster.cli("table", "delete", table, "--key=2")
+    drop(cluster, table, "v").ok()
+    for more in ("", "3,3,x\n"):
+        path.write_text(path.read_text() + more)
+        cluster.cli("load", table, path, "--unknown-columns=ignore")
+    assert ask(cluster, f"select k from {table} order by k") == [{"k": 1}, {"k": 3}]
+
+
 def test_a_replacement_takes_a_new_schema(
     start_cluster: StartCluster, services: dict[str, Path], tmp_path: Path
 ) -> None:

@@ -118,7 +118,8 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   DeltaFiles files;
   if (const std::optional<DeltaPosition> held = facts.held) {
     const SourceRecord alike = record_of(root, *held, loading, table.schema());
-    facts.reads_alike = alike.options == found.front().options && alike.columns == found.front().columns;
+    facts.reads_alike =
+        give_same_values(alike.options, found.front().options) && alike.columns == found.front().columns;
     files = TH_TRY(read_commits(snapshot, *held, facts));
     if (!facts.only_appended || !held->base) files = TH_TRY(read_records(client, table, snapshot, facts));
   } else {

@@ -90,6 +90,11 @@ Query FileOptions::recorded() const {
   return options;
 }
 
+bool give_same_values(Query options, Query others) {
+  for (Query* each : {&options, &others}) each->erase("unknown_columns");
+  return options == others;
+}
+
 void FileOptions::follow(Query recorded) {
   read = std::move(recorded);
   const auto choice = read.extract("folders");

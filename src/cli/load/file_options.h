@@ -44,4 +44,7 @@ std::string title_of(const std::string& path);
 // Names the file, and spells the options that the advice names as flags.
 std::unexpected<Error> explain(const std::string& path, bool parquet, Error error);
 
+// For two results of recorded(). To ignore unknown columns changes no value of a file that both can read.
+bool give_same_values(Query options, Query others);
+
 }  // namespace th::load

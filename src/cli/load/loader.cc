@@ -236,7 +236,7 @@ Result<const SourceRecords*> Loader::read_otherwise() {
   if (read_otherwise_) return &*read_otherwise_;
   SourceRecords others = TH_TRY(table_->all_sources(*client_));
   std::erase_if(others, [options = loading_.reading.file.recorded()](const SourceRecord& other) {
-    return other.feed || other.copy_of || (other.options == options && !other.is_correcting());
+    return other.feed || other.copy_of || (give_same_values(other.options, options) && !other.is_correcting());
   });
   return &read_otherwise_.emplace(std::move(others));
 }

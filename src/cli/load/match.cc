@@ -24,7 +24,9 @@ Result<std::uint64_t> same_text_rows(const CheckedFile& file, const SourceRecord
 Result<bool> reads_alike(const CheckedFile& file, const SourceRecord& record) {
   SourceRecord now;
   file.describe(now);
-  if (now.options != record.options || (record.bytes.size_bytes > 0 && now.bytes.end != record.bytes.end)) return false;
+  if (!give_same_values(now.options, record.options) ||
+      (record.bytes.size_bytes > 0 && now.bytes.end != record.bytes.end))
+    return false;
   if (record.columns >= now.columns) return true;
   bool are_null = true;
   TH_TRY(file.visit(0, record.rows, [&](const ReadRow& row) {
