@@ -60,6 +60,14 @@ def test_they_are_exact_though_their_values_cannot_all_travel(start_cluster: Sta
     assert twins.compare(by_id) == "rows"
     for rest in ("desc, id limit 5", ", id limit 5 offset 2"):
         assert twins.compare(f"select id, sum(cents) from {twins.table} group by 1 order by 2 {rest}") == "rows"
+    for key in ("session", "cents", "rate"):
+        for sql in (
+            f"select distinct {key} from {twins.table} order by 1 limit 40 offset 3",
+            f"select shop, {key}, sum(id), min(k) from {twins.table} group by 1, 2 order by 2, 1 limit 40",
+            f"select {key}, avg(id) from {twins.table} group by 1 having count(*) < 3 order by 1 limit 40",
+            f"select count(*) from (select distinct {key} from {twins.table} limit 40) v",
+        ):
+            assert twins.compare(sql) == "rows"
 
 
 def test_groups_and_first_rows_of_many_keys_stay_on_their_hosts(start_cluster: StartCluster) -> None:

@@ -14,6 +14,11 @@ std::vector<TermId> columns_of(const Scan& scan) {
   return columns;
 }
 
+bool is_cut_by_hosts(const Terms& terms, Scan scan) {
+  const std::optional<abi::Ordering> ordering = find_ordering(terms, scan);
+  return ordering && ordering->keep == scan.limit;
+}
+
 // Hosts cannot rank by a sum that is null in some groups, but they can leave those out.
 std::optional<Scan> without_null_sums(const Terms& terms, const Scan& scan) {
   if (scan.lists_rows || !scan.is_limited() || scan.sorts.empty() || scan.sorts[0].nulls_first) return std::nullopt;
@@ -23,14 +28,24 @@ std::optional<Scan> without_null_sums(const Terms& terms, const Scan& scan) {
   Scan valued = scan;
   valued.having.push_back(score.args[0]);
   valued.sorts[0].term = score.args[1];
-  Scan ranked = valued;
-  const std::optional<abi::Ordering> ordering = find_ordering(terms, ranked);
-  return ordering && ordering->keep == scan.limit ? std::optional(valued) : std::nullopt;
+  return is_cut_by_hosts(terms, valued) ? std::optional(valued) : std::nullopt;
+}
+
+// The first groups by their keys, or any few, are the top by a score that is the same for all.
+Result<std::optional<Scan>> with_equal_scores(Context& context, Scan scan) {
+  if (!scan.is_limited()) return std::nullopt;
+  const TermId score = TH_TRY(context.add_column(Type()));
+  scan.aggregates.push_back({{Fold::max, TH_TRY(context.terms.integer(0))}, score});
+  scan.sorts.insert(scan.sorts.begin(), {score, /*descending=*/true});
+  return is_cut_by_hosts(context.terms, scan) ? std::optional(scan) : std::nullopt;
 }
 
 Result<Flow> plan_pruned(Context& context, Scan scan) {
   const std::optional<Scan> valued = without_null_sums(context.terms, scan);
-  scan.may_prune = valued.has_value();
+  const std::optional<Scan> tied = TH_TRY(with_equal_scores(context, scan));
+  scan.may_prune = valued || tied;
+  if (tied && context.surroundings.remedies().prunes)
+    return project(context, TH_TRY(plan_stage(context, *tied)), columns_of(scan));
   if (valued && context.surroundings.remedies().prunes) {
     Flow flow = TH_TRY(plan_stage(context, *valued));
     const Relation* const rows = context.surroundings.rows_of(flow.tree);
