@@ -16,16 +16,19 @@ namespace {
 constexpr Level kLendingLevel = 3;
 constexpr Duration kBetweenLooks = 25ms;
 constexpr Duration kBetweenIdleLooks = 250ms;
-constexpr int kWaitsInTheTarget = 20;  // 12 ms. A healthy host takes about as long for a whole wave.
+// 50 ms. With 12 ms, the scans and cold pages of real traffic kept 30 leaders a second moving among 300 hosts.
+constexpr int kWaitsInTheTarget = 5;
+// A borrowed partition is slow until its pages are cached, and a loan for that would pass the trouble on.
+constexpr Duration kSettlingIn = 5s;
 constexpr Duration kAskTimeout = 200ms;
 // The queue that was there before a loan says nothing of whether it has helped.
 constexpr Duration kBetweenLoans = 300ms;
-constexpr Duration kBetweenRecalls = 1s;
+constexpr Duration kBetweenOffers = 1s;
+constexpr int kLeastLoan = 6;  // In units of Limits::steady_after.
 constexpr int kMostPatience = 8;
 constexpr double kBusiestAfterARecall = 0.75;
 // With more, what calls read left the page cache of a true host. It must bear as many when a zone is lost.
 constexpr double kMostShares = 1.5;
-constexpr double kIdle = 0.02;
 constexpr std::size_t kRecallsForAShare = 4;
 
 constexpr double kOftenStopped = 0.2;        // Of the time.
@@ -54,7 +57,11 @@ Lender::Lender(Context context, LoadMeter& meter, Reclaimer& reclaimer, Fn<bool(
 
 void Lender::on_leader_change(GroupId group, LeaderHint hint) {
   if (kind_of(group) != GroupKind::partition) return;
-  if (hint.leader == context_.env.self) return void(led_[group] = context_.env.loop.now());
+  if (hint.leader == context_.env.self) {
+    led_[group] = context_.env.loop.now();
+    if (!context_.catalog->prefers(group, hint.leader)) next_loan_at_ = led_[group] + kSettlingIn;
+    return;
+  }
   // What a host has lost for its stops must not come back while they last, either.
   if (led_.erase(group) > 0 && may_lend() && strain_.stopped() > kOftenStopped) note_loan(group);
 }
@@ -83,8 +90,8 @@ void Lender::look(Instant due) {
   weigh();
   if (asking_) return;
   if (may_lend() && strain_.exceeds(tolerated_wait())) {
-    if (now >= next_loan_at_) seek_borrowers();
-  } else if (now >= next_recall_at_ && !reclaimer_.lent().empty()) {
+    if (now >= next_loan_at_ || strain_.is_often_stopped()) seek_borrowers();
+  } else if (now >= next_offer_at_ && !reclaimer_.lent().empty()) {
     offer_to_take_back();
   }
 }
@@ -138,11 +145,13 @@ double Lender::led_weight() const {
 Room Lender::room_for(const std::vector<GroupId>& groups) {
   const double share = context_.catalog->partitions / std::max(static_cast<double>(homes_.size()), 1.0);
   const std::int64_t most_led = std::llround(kMostShares * share);
+  // A slow host looks well once it has lent enough.
+  const bool is_resting = !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
   Room room{.wait_us = std::max(strain_.wait(), strain_.lasting_wait()).count(),
             .busy = strain_.busy_with(led_weight()),
             .for_one_more = strain_.busy_with(1),
-            .places = most_led - std::ssize(led_),
-            .has_calls = strain_.calls() > kIdle};
+            .places = is_resting ? 0 : most_led - std::ssize(led_),
+            .has_calls = strain_.calls() > 0};
   for (const GroupId group : groups) {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
     if (!status || !status->caught_up || status->has_backlog || !could_lead_(group)) room.unfit.push_back(group);
@@ -187,7 +196,7 @@ void Lender::seek_borrowers() {
   }
   ask(questions,
       [this, led = std::move(led), need = Need{strain_.wait(), strain_.excess()}](std::map<NodeId, Room> rooms) {
-        next_loan_at_ = context_.env.loop.now() + kBetweenLoans;
+        next_loan_at_ = std::max(next_loan_at_, context_.env.loop.now() + kBetweenLoans);
         lend(choose_loans(need, led, std::move(rooms)));
       });
 }
@@ -207,42 +216,51 @@ void Lender::lend(const std::map<GroupId, NodeId>& loans) {
 void Lender::note_loan(GroupId group) {
   reclaimer_.lend(group);
   const Instant now = context_.env.loop.now();
-  const Duration steady_after = context_.env.limits.steady_after;
+  const Duration least = kLeastLoan * context_.env.limits.steady_after;
   if (const std::optional<Instant> recalled_at = std::exchange(recalled_at_, std::nullopt))
-    patience_ = now < *recalled_at + steady_after ? std::min(2 * patience_, kMostPatience) : 1;
-  next_recall_at_ = now + patience_ * steady_after;
+    patience_ = now < *recalled_at + least ? std::min(2 * patience_, kMostPatience) : 1;
+  next_recall_at_ = now + patience_ * least;
+  next_offer_at_ = now + kBetweenOffers;
 }
 
 // ---- Recalling
 
 void Lender::offer_to_take_back() {
-  next_recall_at_ = context_.env.loop.now() + kBetweenRecalls;
+  next_offer_at_ = context_.env.loop.now() + kBetweenOffers;
   std::map<NodeId, AskRoom> questions;
   for (const GroupId group : std::set(reclaimer_.lent())) {
     const NodeId borrower = context_.replicas.hint(group).leader;
-    borrower&& borrower != context_.env.self ? void(questions[borrower]) : reclaimer_.recall(group);
+    if (borrower == context_.env.self) {
+      reclaimer_.recall(group);
+    } else if (borrower) {
+      questions.try_emplace(borrower);
+    }
   }
   ask(questions, [this](const std::map<NodeId, Room>& borrowers) { take_back(borrowers); });
 }
 
 void Lender::take_back(const std::map<NodeId, Room>& borrowers) {
+  const Instant now = context_.env.loop.now();
+  const bool is_due = now >= next_recall_at_ && strain_.stopped() < kOftenStopped;
   double weight = led_weight();
   std::size_t left = std::max<std::size_t>((led_.size() + reclaimer_.lent().size()) / kRecallsForAShare, 1);
   // The pace of a host that leads nothing is that of its worst moment.
   const bool knows_its_pace = weight > 0;
   for (const GroupId group : std::set(reclaimer_.lent())) {
     const auto borrower = borrowers.find(context_.replicas.hint(group).leader);
+    if (borrower == borrowers.end() && !is_due) continue;
     if (borrower != borrowers.end() && borrower->second.has_calls) {
       const Room& theirs = borrower->second;
-      if (left == 0) continue;
-      if (strain_.lasting_wait() > std::max(tolerated_wait() / 2, Duration(theirs.wait_us))) continue;
+      if (!is_due || left == 0) continue;
+      if (strain_.lasting_wait() > std::max(tolerated_wait() / 5, Duration(theirs.wait_us))) continue;
       if (knows_its_pace && strain_.busy_with(weight + weight_of(group)) > std::max(kBusiestAfterARecall, theirs.busy))
         continue;
       --left;
+      next_recall_at_ = now + context_.env.limits.steady_after;
     }
     TH_PROBE("cluster.recalled");
     reclaimer_.recall(group);
-    recalled_at_ = context_.env.loop.now();
+    recalled_at_ = now;
     weight += weight_of(group);
   }
 }

@@ -47,9 +47,10 @@ class Lender {
   Instant weighed_at_;
   bool asking_ = false;
   Instant next_loan_at_;
-  Instant next_recall_at_;
+  Instant next_offer_at_;
+  Instant next_recall_at_;  // While calls go on.
   std::optional<Instant> recalled_at_;
-  int patience_ = 1;  // Before a recall, in units of Limits::steady_after.
+  int patience_ = 1;  // Times the least length of a loan.
   prometheus::Counter& loans_;
   prometheus::Gauge& wait_gauge_;
   prometheus::Gauge& busy_gauge_;

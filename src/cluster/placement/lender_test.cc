@@ -97,13 +97,13 @@ TEST_F(Lending, ASlowHostKeepsWhatItCanBearAndGetsTheRestBackOnceItIsWell) {
   hosts[kSlow].slowness = 3;
   bed.world.run_for(1200ms);
   EXPECT_LE(partitions_led_by(kSlow), 2);
-  bed.world.run_for(15s);
+  bed.world.run_for(45s);
   EXPECT_EQ(hand_overs_in(1min), 0);
   EXPECT_GE(partitions_led_by(kSlow), 1);
   EXPECT_EQ(longest_queue(), 0us);
 
   hosts[kSlow].slowness = 1;
-  bed.world.run_for(10s);
+  bed.world.run_for(20s);
   EXPECT_EQ(partitions_led_by(kSlow), 4);
   EXPECT_EQ(bed.catalog().placement, homes);
 }
@@ -113,7 +113,7 @@ TEST_F(Lending, AHostWithManyPartitionsLendsThemInAFewSteps) {
   hosts[kSlow].slowness = 3;
   bed.world.run_for(5s);
   EXPECT_EQ(longest_queue(), 0us);
-  bed.world.run_for(15s);
+  bed.world.run_for(45s);
   EXPECT_EQ(hand_overs_in(20s), 0);
   EXPECT_GE(partitions_led_by(kSlow), 8);
 }
@@ -130,11 +130,31 @@ TEST_F(Lending, AHostThatKeepsBeingStoppedLendsAllButOneStopIsNotEnough) {
   EXPECT_TRUE(bed.settle());
 }
 
+TEST_F(Lending, TheQueuesOfPassingScansMoveNothing) {
+  start();
+  for (int scan = 0; scan < 40; ++scan) {
+    hosts[kSlow].queue += 100ms;
+    EXPECT_EQ(hand_overs_in(300ms), 0);
+  }
+}
+
+TEST_F(Lending, ABorrowerDoesNotPassOnTheTroubleOfItsColdPages) {
+  start();
+  hosts[kSlow].slowness = 3;
+  bed.world.run_for(2s);
+  std::uint32_t borrower = 1;
+  while (partitions_led_by(borrower) <= 4) ++borrower;
+  hosts[borrower].slowness = 2.5;
+  EXPECT_EQ(hand_overs_in(3s), 0);
+  bed.world.run_for(3s);
+  EXPECT_LE(partitions_led_by(borrower), 3) << "unless it lasts";
+}
+
 TEST_F(Lending, TheHostOfAHotPartitionLendsTheOthers) {
   start();
   const std::uint32_t home = bed.leader_of(kHot);
   hotness = 7;
-  bed.world.run_for(20s);
+  bed.world.run_for(50s);
   EXPECT_EQ(partitions_led_by(bed.leader_of(kHot)), 1);
   EXPECT_EQ(bed.leader_of(kHot), home);
   EXPECT_EQ(hand_overs_in(1min), 0);

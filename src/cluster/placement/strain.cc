@@ -9,7 +9,9 @@ namespace {
 
 constexpr Duration kUsualLateness = 2ms;
 // Times the wait that counts. A queue that is longer, and still growing, will be at a call's deadline in a second.
-constexpr int kLongQueue = 4;
+constexpr int kLongQueue = 2;
+constexpr std::size_t kWindowsInASecond = 5;
+constexpr double kLongStopped = 0.25;  // Of a window.
 // So a partition that is too much for any host is passed on seldom.
 constexpr Duration kPaceIsRemembered = 30s;
 
@@ -46,9 +48,17 @@ Strain::Window Strain::last(std::size_t count) const {
 }
 
 bool Strain::exceeds(Duration wait) const {
-  if (windows_.size() < kRecentWindows || windows_[0].wait() <= wait || windows_[1].wait() <= wait) return false;
-  const bool grows = windows_[0].wait() > std::max(kLongQueue * wait, windows_[1].wait());
-  return grows || windows_[2].wait() > wait;
+  if (windows_.size() < kWindowsInASecond) return false;
+  const bool grows = windows_[0].wait() > std::max(kLongQueue * wait, windows_[1].wait()) &&
+                     windows_[1].wait() > std::max(wait, windows_[2].wait());
+  const auto is_long = [wait](const Window& one) { return one.wait() > wait; };
+  return grows || is_often_stopped() || std::ranges::all_of(windows_ | std::views::take(kWindowsInASecond), is_long);
+}
+
+bool Strain::is_often_stopped() const {
+  const auto is_stopped = [](const Window& one) { return one.stopped > kLongStopped * one.span; };
+  return windows_.size() >= kRecentWindows &&
+         std::ranges::all_of(windows_ | std::views::take(kRecentWindows), is_stopped);
 }
 
 double Strain::excess() const {

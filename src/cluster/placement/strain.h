@@ -29,12 +29,13 @@ class Strain {
   // Returns whether that has ended a window.
   bool add(const Look& look);
 
-  // Whether orders have waited longer than `wait` for some windows in a row, or that wait is growing fast. One stop of
-  // the machine is over by the time that it is seen, and so is not enough.
+  // Whether orders have waited longer than `wait` for a second, or that wait is growing fast, or the machine is often
+  // stopped. One stop or one long scan is over by the time that it is seen, and so is not enough.
   bool exceeds(Duration wait) const;
   // About the part of its work that the host should be rid of, if it is any. A queue grows by what cannot be done, and
   // stops hold up a single partition as much as many.
   double excess() const;
+  bool is_often_stopped() const;
   bool was_just_stopped() const { return 10 * last(1).stopped > last(1).span; }
   // Means over the last few windows.
   Duration wait() const { return mean_wait(kRecentWindows); }
