@@ -23,13 +23,28 @@ A lost site needed a restore of everything into a new cluster, which could not c
 A model followed the manual with clusters of one node: a planned promotion, a standby of the new archive, and its promotion after a `kill -9`. Throughout, a PostgreSQL table and a log without keys were written and followed.
 It ran that twice, once with the old followers left running. After each promotion both followers went on without a copy, and both tables equalled their sources. `psql` read the standby, and `follow` and `--end` were refused there.
 
+## Timed
+
+`bench/standby` ran both clusters, MinIO and the driver on 26 cores that builds and tests kept at a load of 100 to 220, so the primary got two to three cores. Each run had 20,000 rows/s, and no checked answer was wrong.
+
+| Mix and rate | The primary's calls on time | Lag: median; highest | Lost | Promoted after | 99.9% on time after |
+|---|---|---|---|---|---|
+| `recent`, 2,000 | 37% | 2.7; 4.0 s | 2.7 s | 7.9 s | never |
+| `history`, 2,000 | 46% | 2.8; 4.4 s | 1.9 s | 8.4 s | never |
+| `history`, 500 | 97% | 2.9; 4.1 s | 2.1 s | 7.9 s | 12.5 s |
+| The same | 100% | 2.6; 3.4 s | 1.9 s | 8.3 s | 11.8 s |
+| The same | 100% | 2.5; 3.3 s | 1.2 s | 8.7 s | 10.2 s |
+
+At 2,000 the promoted standby did about as well as its primary had, with 39% and 36%. Nearly all of a promotion is the 8 s for which a dead primary's archive must be silent.
+The manual had said that a lost primary loses about a second. With a distant archive it is about two.
+
 ## Wrong guesses
 
 - *The keeper can promote once its follower is at rest.* With the archive gone, each new follower failed between two of the keeper's looks, so none was ever at rest. Asking the groups for their counts no longer counts as a change.
 
 ## What is left
 
-- Neither the lag nor the promotion was timed at the peak, or between two sites.
+- The promotion was not timed on a machine that can serve the peak, nor with real sites or a large ledger.
 - `handed_over` is retryable, so a session of PostgreSQL's protocol repeats its query at the old primary until the deadline, and only then tells its client.
 - One node carries a fill, with six groups at a time.
 - The standby is closed while it is filled again. Filling a second generation beside the first would take twice the disk.
