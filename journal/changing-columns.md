@@ -26,7 +26,7 @@ The schema remembers each column's past, with the last version of the table that
 ## What went wrong
 
 - **A wrong sum, found by the second seed of the model test.** I had reasoned that a partition hears of a change before any plan can, so a plan is never wider than its partition. That holds for leaders. A follower applies up to 400 ms late, gets the menu at once, and so made sums for a 64-bit function from 32-bit chunks. They were served when it became the leader.
-  With a counter in place, that case came up in at least 8 of 12 seeds, always while sums were made. The width now comes from the plan alone (`rows::type_for`). The commands were on no branch yet.
+  With a counter in place, that case came up in at least 8 of 12 seeds, always while sums were made. The width now comes from the plan alone (`rows::type_for`).
 - **A query can rest on a column that it does not read.** `count(fee)` is planned as `count(*)` if `fee` has no nulls. So a check of the columns that a scan reads is not enough, and a host refuses any query that is older than a change which allows nulls. Queries are planned for the coming schema as soon as its job is queued, so that this costs only those in flight a restart.
 - **Replicas would have disagreed after a drop.** One that has merged a block has nulls where another still has values, and a write compares with the stored row to tell a duplicate. A hole is now null to every reader of stored rows.
 - **The timeline's change log copies the table's types,** and would have cut a widened value to 32 bits. A change of columns now starts a new journal.

@@ -149,14 +149,16 @@ def test_a_file_without_keys_keeps_its_record(cluster: Cluster, tmp_path: Path) 
 
 
 def test_a_file_with_a_dropped_column_brings_no_deleted_row_back(cluster: Cluster, tmp_path: Path) -> None:
-    table, path = create_with(cluster, v="string"), tmp_path / "rows.csv"
+    table, path = create_with(cluster, v="string", day="int32"), tmp_path / "day=1/rows.csv"
+    path.parent.mkdir()
     path.write_text("k,id,v\n1,1,x\n2,2,x\n")
-    cluster.cli("load", table, path)
+    cluster.cli("load", table, path, "--folders=columns")
     cluster.cli("table", "delete", table, "--key=2")
-    drop(cluster, table, "v").ok()
-    for more in ("", "3,3,x\n"):
+    for name, more in (("day", ""), ("v", "3,3,x\n")):
+        drop(cluster, table, name).ok()
         path.write_text(path.read_text() + more)
-        cluster.cli("load", table, path, "--unknown-columns=ignore")
+        assert "--unknown-columns=ignore" in detail(cluster, "load", table, path, "--folders=columns")
+        cluster.cli("load", table, path, "--folders=columns", "--unknown-columns=ignore")
     assert ask(cluster, f"select k from {table} order by k") == [{"k": 1}, {"k": 3}]
 
 

@@ -99,6 +99,7 @@ class CheckedFile {
   std::unexpected<Error> explain(Error error) const { return load::explain(path(), parquet_, std::move(error)); }
   const std::string& path() const { return snapshot_->path(); }
   const Snapshot& snapshot() const { return *snapshot_; }
+  const Schema& schema() const { return *schema_; }
   Query options() const { return reading_.file.recorded(); }
   bool parquet() const { return parquet_; }
   bool packed() const { return packed_; }

@@ -24,9 +24,10 @@ Result<std::uint64_t> same_text_rows(const CheckedFile& file, const SourceRecord
 Result<bool> reads_alike(const CheckedFile& file, const SourceRecord& record) {
   SourceRecord now;
   file.describe(now);
-  if (!give_same_values(now.options, record.options) ||
-      (record.bytes.size_bytes > 0 && now.bytes.end != record.bytes.end))
-    return false;
+  if (!give_same_values(now.options, record.options)) return false;
+  // That has a hash of its folders' values, unless they give no column, as after the drop of their last.
+  const bool has_lost_folders = !now.bytes.end && std::ranges::any_of(file.schema().columns, &Column::is_hole);
+  if (record.bytes.size_bytes > 0 && now.bytes.end != record.bytes.end && !has_lost_folders) return false;
   if (record.columns >= now.columns) return true;
   bool are_null = true;
   TH_TRY(file.visit(0, record.rows, [&](const ReadRow& row) {

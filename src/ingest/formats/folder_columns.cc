@@ -2,6 +2,7 @@
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/column_names.h"
+#include "rows/column/history.h"
 
 namespace th {
 
@@ -16,8 +17,8 @@ Result<FolderColumns> FolderColumns::open(const Schema& schema, const ReadOption
     if (!at && options.ignore_unknown_columns) continue;
     if (!at) {
       return fail(Code::bad_request, "unknown_column",
-                  "its path names the column {}, which the table lacks; set folders=ignore to leave it out",
-                  quoted_text(name));
+                  "its path names the column {}, which the table lacks; set {}=ignore to leave it out",
+                  quoted_text(name), former_owner(schema, name) != nullptr ? "unknown_columns" : "folders");
     }
     const Column& column = schema.columns[*at];
     const bool is_null = !text || (column.nullable && means_null(text, options));
