@@ -302,3 +302,47 @@ Both rounds ran on a02da845 beside the whole test suite, at a load of 150 to 200
 | Four of them again, with the same seeds | 32,241, and among them 8,348 of standbys | Two held. In both runs with a standby, a replica on an old or empty disk was still behind after 120 s. The disk is the likely cause, which is not proved |
 
 One of those also broke PW2 and PW3, 29 times: a primary that had handed over refused queries with `58000`, which clients do not retry. It now gives `57P03`. Only a test has checked that.
+
+## Columns, lending and wide waves
+
+A fourth model that had written none of the code extended the checker, and tried the late designs from the manual. It met no lost write and no wrong figure. **Two faults turned up, and both are mended.**
+
+| Fault | Found by | Mend |
+|---|---|---|
+| After a column was dropped, `load` asked for `--unknown-columns=ignore`. With it the unchanged file was sent whole, and an erased row came back | A test that followed the refusal's advice | 02a5e7eb. That option no longer counts as another reading |
+| A top-K got a final `500 partials_differ`, three times in about 18,000 answers, on leaders that had just changed | Runs with lending | fb0fd1d0. A parked subrequest had lost its ranks |
+
+### Why the last runs were late
+
+The same four kinds ran again with their seeds, beside an upgrade. On the disk all were late again. With their data in RAM, at a load of 160, **all four held in time.**
+The disk's syncs took 1 ms at first, and 60 to 190 ms once five clusters ran on it. To tell that cause from others, a cluster in RAM had its disks emptied in turn:
+
+| Added to each sync | `block_rows` | Until `status` was clean |
+|---|---|---|
+| nothing | 128 | 1, 6, 1, 6, 6, 6 and 8 s |
+| 100 ms | 128 | 8 and 67 s |
+| 100 ms | the default | 8, 40 and 12 s |
+
+So it is the disk, and nothing hangs. The product multiplies it: a checkpoint and a copy sync one file after another, and tiny blocks give a group 150 files. A source that must first write a checkpoint also misses the first timeouts.
+Syncing a copy's files together would help on such a disk, and was not built.
+
+The standbys that stood still had nothing to follow. A base took minutes, the log outran the checker's `archive_log_bytes` of 4 MiB meanwhile, and so each base was spoilt before it was whole. The default is 8 GiB.
+The primary's `status` named the gap. The standby's named only its lag.
+Twice a client never got its answer, in runs with syncs of 100 ms or more. One repeated a call of 2.5 MB 399 times; the other was a writer, whose request was not kept. Both probably had one of the checker's short timeouts.
+
+### Tried from the manual
+
+| Design | Tried with | Outcome |
+|---|---|---|
+| Changes of columns | A table with a model, whose names pass between columns while a write races each change, under faults, through restores and on a standby. The ledger's own columns change under its service | Held. Three violations were the model's: it had accepted a row that names a column twice, or gives a text to a number |
+| | Widened keys, versions and indexes with values beyond 32 bits; files without keys; one module deployed before and after two names were swapped; prepared statements | Held, but for the fault above |
+| PostgreSQL's detached partitions | 260 drawn histories with 424 backlogs of moves, truncations, rewrites, refills and new partitions | No stored row was erased. 176 stops were needed, and 55 were not. Once, a row was never stored: the log had put it into a new partition, which was then truncated and refilled while detached |
+| `-0.0` | 23 statements | As the manual says |
+| Lending, witnesses on direct waves, writes that ride | Limits that make six hosts' waves wide, and hosts that lose half their time while others are cut off, paused or killed | Held, but for the fault above |
+
+On the busy machine one `504` came 0.8 s after its deadline, which breaks E2. That node's loop had run up to 0.4 s late.
+
+The changed tests up to 11a3e539 were read, and none is looser. The balancer's went with its model of load. No test now checks that a hot partition keeps a host of its own through a resize, or through the death of the catalog's leader.
+[weakened-checks.md](weakened-checks.md#loads-and-followers-since-305858cc) has the loaders' tests and the reproductions of earlier bugs.
+
+The checker changed too, and no limit or seed did. It keeps most data in RAM, where its slow syncs still apply, and its large run has 66 nodes, so that waves are wide by default. It widens no column that a module which it will deploy reads as narrow, as such a deploy is refused.
