@@ -167,6 +167,24 @@ class Leveler {
         if (shed_one(host, limit, links)) return true;
       }
     }
+    return trade(host);
+  }
+
+  // Gives a partition for a lighter one, which no chain does. It takes two hand-overs, so both must end clearly lower.
+  bool trade(Host& host) {
+    const double limit = (1 - kNearEnough) * host.load();
+    for (const auto [weight, partition] : host.led) {
+      for (Host* taker : candidates_[partition]) {
+        if (taker == &host || !takes_more(*taker)) continue;
+        for (const auto [lighter, other] : taker->led) {
+          const double most = std::max(host.weight - weight + lighter, taker->weight + weight - lighter);
+          if (most > limit || !contains(candidates_[other], &host)) continue;
+          assign(partition, *taker);
+          assign(other, host);
+          return true;
+        }
+      }
+    }
     return false;
   }
 
