@@ -145,8 +145,9 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens | Current, but for the status without a lease: see [status-without-a-lease.md](status-without-a-lease.md) |
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses | Current |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster | Current |
-| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current, with [steady-cost.md](steady-cost.md) |
-| [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current |
+| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Its measured load is replaced by [lending.md](lending.md) |
+| [lending.md](lending.md) | slow hosts hand their leaders over, what thrashed on real machines, and faults at the peak | Current |
+| [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current, but for what teaches the balancer |
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current, but for slices: see [steady-cost.md](steady-cost.md) |
 | [placement.md](placement.md) | where replicas and leaders go | Current |
 | [archive.md](archive.md) | one cut through all logs, and restoring to a time | Current, but for dates and copied clusters: see [undated-stretches.md](undated-stretches.md), [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) |
