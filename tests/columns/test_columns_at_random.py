@@ -340,8 +340,9 @@ def test_drawn_changes(start_cluster: StartCluster, tmp_path: Path, services: di
 
     run.take_steps(STEPS // 3, run.restart)
     cluster.cli("backup", tmp_path / "backup")
+    await_current(standby)  # The archive has a cut just before that time, and one just after it.
     saved, saved_at = copy.deepcopy(run.model), now()
-    await_current(standby)  # A restore is exact only to within the archive's next cut.
+    await_current(standby)
     compare(standby, run.model, run.draw)
     run.take_steps(STEPS // 3, run.replace)
     await_current(standby)

@@ -109,7 +109,8 @@ void TableReader::serve(ReadPinned request, Done<Result<RowPage>> done) {
           pins_.erase(handle);
         }
         // A block may have expired or be damaged, and a later version does without it.
-        if (!page && page.error().code != Code::bad_request) page = lost(page.error().detail);
+        if (!page && page.error().code != Code::bad_request && page.error().code != Code::conflict)
+          page = lost(page.error().detail);
         answer(done, std::move(page));
       });
 }
