@@ -46,6 +46,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [watched-keys.md](watched-keys.md) | proving tops from one list of keys and hashed buckets | Current |
 | [large-tallies.md](large-tallies.md) | stored sums for flat tops and other rankings that no bound proves | Current |
 | [variants-on-sums.md](variants-on-sums.md) | every variant on stored sums: the busiest partition, strings, 500 filters and edits | Current |
+| [cold-hosts.md](cold-hosts.md) | what a host without sums or key files spends, and large series on demand | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
 | [waiting-for-memory.md](waiting-for-memory.md) | fewer rows and bytes for each subrequest, overlapped cache misses, and cheaper parking | Current |
