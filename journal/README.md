@@ -110,7 +110,9 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [relational-tree.md](relational-tree.md) | joins, windows and rows above the stages | Current |
 | [postgres-protocol.md](postgres-protocol.md) | serving PostgreSQL's clients through the path of a call | Current |
 | [sql-functions.md](sql-functions.md) | zones, strings, wide numbers, percentiles and distinct counts | Current, but for [distinct counts](sql-for-tools.md#distinct-values) |
-| [sql-for-tools.md](sql-for-tools.md) | PostgreSQL's catalog, dependent subqueries, distinct counts in a shuffle, and a query's reuse | Current |
+| [sql-for-tools.md](sql-for-tools.md) | PostgreSQL's catalog, dependent subqueries, distinct counts in a shuffle, and a query's reuse | Current, but for [speed](sql-speed.md) |
+| [sql-zeros.md](sql-zeros.md) | keeping the sign of a float's zero, and the long comparison with DuckDB | Current |
+| [sql-speed.md](sql-speed.md) | a risk team's SQL beside DuckDB, and the first rows of a table | Current |
 | [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |
 | [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key | Replaced by [sources.md](sources.md) |

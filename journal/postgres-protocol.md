@@ -14,6 +14,7 @@ No tool of an analyst could connect: SQL was asked only over HTTP, with a deadli
 | Errors at `Parse` | Describe every statement; or wait until it is used | Wait. Describing would double the calls of every driver. So `Describe` of a portal runs its query |
 | Types that depend on values | Send whatever comes; or keep those that the client was told | Keep them. `$1::int * 4000000000000000000` is a `bigint` for 1 and a `numeric` for 7, and JDBC reads binary values without asking again. A value that does not fit gets the error after which JDBC prepares again |
 | `REPEATABLE READ` | Accept and ignore; or refuse | Refuse, as each statement has its own snapshot |
+| A tool that sends no `LIMIT`, and reads only the first rows | Stream the answer; ask for more as it reads; or ask again with a limit once the whole meets a cap | Ask again, for 10,000 rows, and give the error after them. Streaming would hold snapshots on hosts, and asking for more would mix two. The price is the first try, 2 s on 10 million rows |
 | Idle sessions | End them like idle HTTP; or keep them | Keep them until their seat or memory is needed. Tools do not expect to connect again after five minutes |
 
 A query without a deadline now has a minute, which also puts it into the admission's lane for patient calls. With that, an abandoned query could hold hosts for a minute, so a cancel or a hang-up now reaches the coordinator, which withdraws its subrequests.
@@ -43,11 +44,12 @@ I had expected the writing of values to dominate large answers. It is 12% of the
 - For 90 s, one of four other nodes was killed or paused 19 times, while two sessions counted rows that a writer was adding, and 5,400 others hung up or cancelled at random bytes. All 6,241 counts lay between the writes acknowledged and those sent, none failed, and the slowest took 0.5 s. No connection or byte of a quota was left afterwards. The machine was busy.
 - The fuzzer ran 140,000 inputs without a finding. Reading the code found more: one message could hold a loop for a large part of a second, with thousands of `SET`, half a million elements of an array, or numerics of 800 digits. Each is bounded now.
 - Superset 4.1.2 from conda-forge, on loopback, connected, listed and reflected a million payments, and drew the top five merchants by day in a headless browser. At first every filter on time failed, as it writes constants with `TO_TIMESTAMP` and a pattern. It needed `flask-limiter<3.13`, `marshmallow<4`, and one more argument in `wtforms-json`, to start at all.
+- asyncpg 0.27 runs in the tests, and 0.31 was tried by hand. It looks the types of arrays up with `WITH RECURSIVE`.
 - Grafana and Metabase were not run. Their statements were written after their sources, and are compared with PostgreSQL's rows.
 
 ## Left open
 
 - Encoding a reply doubles its buffer after the body, so a text answer of 10 MB takes a block of over 20 MiB, which the allocator does not keep. That may be why text is 30 to 40 ms slower than binary.
-- An answer is whole before it leaves, so the rows of a query must fit `call_bytes`: about 280,000 of six columns. A tool that sends no `LIMIT` and reads only the first rows is refused on a large table.
+- An answer is whole before it leaves, so the rows of a query must fit `call_bytes`: about 280,000 of six columns.
 - A cancel that reaches another node does nothing.
 - An idle session is not told that its node stops.

@@ -15,7 +15,7 @@ All windows list the same keys, and a top has one order for all. Separate lists 
 ## The latest rows
 
 A `LocalTop` keyed by the row would fail for equal rows in two partitions, and any tally of rows would fill the slices. `LatestRows` is a top by `Max` whose score is a cell of the row, so a host's own winners suffice.
-If that cell is of the order column, the host reads about 256 rows for each that is wanted, and looks further back until it has enough. It adds the row as stored, because the search would be wrong if the function could change the time.
+If that cell is of the order column, the host reads about 256 rows for each that is wanted ([fewer for large counts](sql-speed.md#the-first-rows-of-a-table)), and looks further back until it has enough. It adds the row as stored, because the search would be wrong if the function could change the time.
 
 The latest 20 payments of a merchant with one row in a thousand took 51 ms in 0.6.0, 15 by this search, and 4 to 8 with an index on the merchant.
 
