@@ -54,6 +54,16 @@ Our wrong guess was that a hand-over is nearly free because followers have the s
 | A host that is making sums borrows nothing | Those were the dozen worst |
 | A borrower stops at 1.5 shares. This came with the first rule | With over six partitions, what calls read left a host's page cache |
 
+The calm rule ended the thrashing on the 300, but **not the misses.** In short runs behind six gateways, with three robbed hosts drained, 96-100% of 300 calls/s were on time, 96-99% of 500, 74-86% of 1,000 and 43% of the peak. These were seen too late to mend and measure:
+
+| Seen | What we would try |
+|---|---|
+| Slow hosts came in clumps of neighbours, which hold each other's replicas | Partners from all over the fleet, at the price of more heartbeats |
+| A host lent three of its four partitions, and led six a minute later | Remember the load at which it had to lend, and stay below that for minutes |
+| At any time 37 hosts had one cold replica, as the scrub rewrites blocks | Go by a host's background work, and not by its coldest replica |
+| Some hosts' disks took 100 ms a read | Count the time for which subrequests are parked as a wait |
+| At 300 calls/s the slowest calls spent 200 ms at the gateway, after a spell had closed its window | Give the window back its usual size when a loan is made |
+
 ## Faults at the peak
 
 `bench/scenarios --size rack --handicaps --seconds 18`, with its data in memory, on 16 cores of an AMD EPYC virtual machine while `true-host` ran on the other 16. Each is one run of **the first rule** (9e4f5b11) at 2,000 calls/s.
