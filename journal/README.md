@@ -134,7 +134,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [failover-under-load.md](failover-under-load.md) | not refusing calls during a failover | Replaced by [one-admission.md](one-admission.md) |
 | [failover-at-peak.md](failover-at-peak.md) | stalls, stutters and a want of CPU: when a silent host is given up | Current |
 | [rehearsal.md](rehearsal.md) | keeping a planned successor warm with a sample of the orders | Replaced by [stored-sums.md](stored-sums.md); the code is in 8646e1e2 |
-| [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Current |
+| [dear-moves.md](dear-moves.md) | moves of leaders that cost more than they gain, and a log that outran a copy | Replaced by [lending.md](lending.md), but for the log |
 | [retry-storms.md](retry-storms.md) | holding, pacing and connections under instant retries | Replaced by [one-admission.md](one-admission.md) |
 | [one-admission.md](one-admission.md) | one window for all principals, one order of work, held refusals, and fences beside a load | Current |
 | [repeats-and-loops.md](repeats-and-loops.md) | routes that loop, clients that repeat, a modest principal, and the pace of a load | Current |
@@ -148,9 +148,9 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [stale-commands.md](stale-commands.md) | keys on changes, deadlines across pauses, paced expiry, and the lease on tokens | Current, but for the status without a lease: see [status-without-a-lease.md](status-without-a-lease.md) |
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses | Current |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster | Current |
-| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Its measured load is replaced by [lending.md](lending.md) |
+| [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current, but for measured load: see [lending.md](lending.md) |
 | [lending.md](lending.md) | slow hosts hand their leaders over, what thrashed on real machines, and faults at the peak | Current |
-| [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current, but for what teaches the balancer |
+| [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current, but for what teaches the balancer: see [lending.md](lending.md) |
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current, but for slices: see [steady-cost.md](steady-cost.md) |
 | [placement.md](placement.md) | where replicas and leaders go | Current |
 | [archive.md](archive.md) | one cut through all logs, and restoring to a time | Current, but for dates and copied clusters: see [undated-stretches.md](undated-stretches.md), [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) |

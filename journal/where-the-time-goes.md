@@ -135,7 +135,7 @@ A summary of all rows at the end counted the 39,972,321,900 that had been writte
 | A giant partition counts as several replicas | Its three hosts held 450-530 M rows in place of about 700 M, and none was among the five least idle hosts of the load. The load was not timed without it |
 | Loading through 285 hosts, as 50 had | 15-19 M rows/s after half a minute of connecting, and the three hosts of the loaders' small table were full. Gateways gave 18.5 M with 72 bodies of 300,000 rows in flight, and 22.4 M with 108 of 450,000 |
 | **Killing all nodes moved 342 replicas** | We inferred that the catalog's new leader had planned before it knew all sizes. It now waits for them, for up to 20 s. Four later restarts moved no more than a few replicas. No test has the case |
-| The door took the tail for load, and refused four calls in five | It [no longer does](../docs/overload.md#at-the-door). Opening it did not help by itself: with more time, the slow hosts' queues only grew |
+| The door took the tail for load, and refused four calls in five | It [no longer does](../docs/internals/admission.md#calls). Opening it did not help by itself: with more time, the slow hosts' queues only grew |
 | Witnesses in place of the fence's round, without relays | The last host's fence fell from 28 ms to 6, but half of the hosts answered after 35 ms in place of 25, and fewer calls were on time. The build and the caches changed too, so this decides nothing. It was not kept, and 87bdfc48 has it: the wave polled every host, and held reports were listed by the partition that they waited for |
 | Doubling `wave_gap`, spacing a host's writes by 8 ms, and slowing the scrub, all at once | No gain |
 
