@@ -173,3 +173,11 @@ These were judged by reading. The pages agree on each, and none excuses a wrong 
 | V5 | A node that cannot read its log stops and changes nothing. Going on could drop the last copy |
 | V8 | A full node gives up one copy so that erasure holds. The other replicas keep the rows |
 | P1 | It never was stronger: b4b186c had the same five attempts and `patience_s` |
+
+## A race in a test's own setup
+
+`RocksOnSmallDisk.C2_RoomComesBackWithLessFreeThanIsAlive` failed in 4% of its runs on a busy machine, since RocksDB joins the buffers of a flush that has fallen behind.
+In 23 of 24 failures the last buffers went out with the erasure, so the disk was not as full as the test requires before it begins. The test now flushes every 70 keys, and passed 600 runs. Its data and its assertions are the same.
+
+In the other failure the files were two or three times as large, and too large to rewrite in the seventh of the reserve that the test leaves. A node keeps half of it for that. With less, expired results stay until there is room.
+We first blamed compactions that start before the unflushed buffers are counted. Counting them changed nothing.

@@ -262,6 +262,8 @@ TEST_F(RocksOnSmallDisk, C2_RoomComesBackWithLessFreeThanIsAlive) {
     const int key = step * 37 % 1000;
     ASSERT_TRUE(store->write({{name_of(key), noise(key)}}));
     if (step == 0) leave_only(23_MiB);
+    // A flush that falls behind joins several buffers, and drops their erased keys by itself.
+    if (step % 70 == 69 || step == 999) ASSERT_TRUE(store->flush());
   }
   ASSERT_TRUE(store->erase_range(name_of(0), name_of(500)) && store->flush());
   ASSERT_LT(fs::space(folder.path()).available, 5_MiB);
