@@ -181,3 +181,6 @@ In 23 of 24 failures the last buffers went out with the erasure, so the disk was
 
 In the other failure the files were two or three times as large, and too large to rewrite in the seventh of the reserve that the test leaves. A node keeps half of it for that. With less, expired results stay until there is room.
 We first blamed compactions that start before the unflushed buffers are counted. Counting them changed nothing.
+
+A second model read the change, and did not run it. **It is as strict in what it asserts:** the bounds are the same, the disk still has less free than is alive, and each file still spans all keys and nearly a whole buffer.
+**It reaches less:** no test now meets joined files, where that one failure was the store's and not the setup's. By reading, the largest is eight buffers, or half the reserve, so it only just fits the room that a node keeps. That is untested.
