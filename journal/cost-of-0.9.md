@@ -154,3 +154,39 @@ The last run of stored sums went on at higher rates, for 20 s each after 3 s unt
 
 `kill_host` was to follow, but our time limit ended that run, so it has no result. The script marks a run that is ended so as void. The figures above are of its parts that had finished and been checked.
 **Not measured:** any fault, the goodput, slices above 2,000 calls/s, a host without calls, a restart with its sums, and any run longer than a few minutes.
+
+## The release against 0.8.0
+
+305858cc and d26c26a6 ran in turn, three times each, on an otherwise idle 32-core AMD EPYC virtual machine with AVX2. The scripts and the driver were those of d26c26a6.
+0.8.0 loaded new ledgers (seeds 758556094 and 584956265), and d26c26a6 got a hard-linked copy and finished the upgrade. Each kept its derived files from run to run, and began each run with an empty page cache.
+`true-host` and `share` ran at the same time, on their own cores and one disk. A run had 50 s at 2,000 calls/s (40 for `share`), 30 s that were timed (15), and then 12 s at each higher rate, until under 80% were on time or its time was up.
+Each rate checked 3,066 to 4,300 answers exactly, and none was wrong. All caps held.
+
+Two things went wrong with the set-up. 0.8.0 did not get the untimed minute in which `true-host` was to make its slices, so its first run began without them. And the disk had only 10, 4 and under 1 GiB free as the runs of d26c26a6 began, against 30 or more for 0.8.0.
+Files had just been copied onto it. We do not know what that cost; the bytes a row show that no sums were removed.
+
+| `true-host` | Run | On time at 2,000 | p99, ms | Core, % | Reads/s | Process, MiB | At 3,000 | At 4,000 | At 5,000 |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.8.0 | 1 | 96.7% | 614 | 77-78 | 357-1,202 | 1,278-1,409 | 49% | | |
+| | 2 | 100% | 271 | 65-73 | 1,503-2,088 | 1,549-1,821 | 91% | 79.95% | |
+| | 3 | 100% | 92 | 66-70 | 1,061-1,446 | 1,637-1,681 | 97.5% | 80.5% | 67% |
+| d26c26a6 | 1 | 100% | 120 | 43-44 | 444-1,940 | 643-684 | **42%** | | |
+| | 2 | 100% | 71 | 38-43 | 332-782 | 645-686 | 100% | 100% | no time |
+| | 3 | 100% | 263 | 18-64 | 53-2,325 | 567-693 | 90% | **39%** | |
+
+**At the peak a host takes three fifths of the core that it did, and two fifths of the memory. Above the peak it was far better once and worse twice.** In the good run each host kept its four leaders, and had 57-66% of its core at 4,000 calls/s.
+In the bad ones the hosts ended their rates with 2, 4 and 6 leaders, or 6, 5 and 1. Those with five or more read 1,900 to 2,950 times a second and used at most 64% of their core.
+So we think that a host which waited for its disk [lent](lending.md) a leader to one that had none of its pages and no more room for them. We did not run it without lending.
+
+| `share` | Run | On time at 2,000 | Core at 2,000; 6,000, % | At 6,000 | At 7,500 | At 9,000 | At 10,000 | Process, MiB |
+|---|---|---|---|---|---|---|---|---|
+| 0.8.0 | 1 | 89% | 43; 75 | 100% | 99.6% | 100% | 100% | 1,097-1,245 |
+| | 2 | 100% | 47; 73 | 100% | 100% | 100% | 95% | 1,093-1,241 |
+| | 3 | 100% | 45; 79 | 100% | 100% | 100% | 96% | 1,104-1,257 |
+| d26c26a6 | 1 | 100% | 48; 83 | 100% | 86% | 83% | no time | 548-572 |
+| | 2 | 100% | 51; 83 | 100% | 100% | 94% | 75% | 560-600 |
+| | 3 | 100% | 53; 88 | 100% | 97% | 77% | | 601-612 |
+
+**On `share`, 0.8.0 is faster: it held 9,000 calls/s, and stored sums 6,000.** All of its slices fit there, and calendar windows keep their zone, so nearly every window is one that it has kept.
+
+**Not measured:** a cold start, for which no time was left, the goodput, any run longer than four minutes, and d26c26a6 on `true-host` at 5,000 calls/s.
