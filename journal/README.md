@@ -13,6 +13,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines | Current |
 | [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile | Current |
 | [where-the-time-goes.md](where-the-time-goes.md) | where the time goes with 40 billion rows on 300 machines | Current |
+| [first-full-size-run.md](first-full-size-run.md) | the same before lending, witnesses and riding writes | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [messages-on-a-host.md](messages-on-a-host.md) | where a real host's core goes, and waves that carry the fence and small writes | Current |
 | [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [earlier-fleets.md](earlier-fleets.md) | short windows on 12 to 1,000 nodes, before 0.3.0 | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |

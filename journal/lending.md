@@ -2,7 +2,7 @@
 
 ## The problem
 
-[On 300 machines](where-the-time-goes.md), nine hosts in ten answered in 42-62 ms and the last in 180-250. The last ones lost 25-80% of their core to other tenants, in spells that moved within minutes, while the median host was half idle.
+[On 300 machines](first-full-size-run.md), nine hosts in ten answered in 42-62 ms and the last in 180-250. The last ones lost 25-80% of their core to other tenants, in spells that moved within minutes, while the median host was half idle.
 The [balancer](balance.md) took two minutes, as the catalog's leader had to tell slow hosts from heavy partitions by noisy times. Only a leader may answer, so the way around a slow host is to move its leaders.
 
 ## The options

@@ -2,7 +2,7 @@
 
 ## The question for real machines
 
-On [300 machines](where-the-time-goes.md) a call cost a host 0.36 ms of CPU, where 0.075 is possible, and the tunnel, the loop and the log took 23% of its core before any call did.
+On [300 machines](first-full-size-run.md) a call cost a host 0.36 ms of CPU, where 0.075 is possible, and the tunnel, the loop and the log took 23% of its core before any call did.
 [`true-host`](true-host.md) shows neither, since its messages cross loopback and its reads a local disk. **Where does a real host's core go at the peak?**
 Fifteen machines of one core with a twentieth of the ledger give each host its true partitions and writes, and are the fewest on which a host has its four true peers and a few slow neighbours.
 
@@ -63,3 +63,7 @@ An earlier trial of these witnesses on 300 machines had seemed to lose. It follo
 
 With 300 hosts and next to no rows, five gateways took 400 calls/s each. Their loops were 49-69% busy, and a sixth gateway had 40% stolen and led nothing. The profile was flat, and mostly waits for memory: the loop writes a call's 300 orders
 host by host, and takes each host's reports call by call.
+The loop now prefetches the asks, parts and reports of a message before it takes them, and a part holds its few partitions itself. **We have no clean figure for that gain,** as the fleet never ran both builds under one load.
+
+**Twelve gateways were the wrong answer to it.** They sent a host 150 waves a second, and a host with a queue wrote to each of them every 50 ms, or 250 times a second in all. That is the host that every call waits for.
+Going back to six took 1,000 calls/s from 53% on time to 81%, in runs a minute apart. A gap of 104 ms on those six gained nothing more, and got 63%. So use as few gateways as can carry the calls.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A true host used 52-67% of its core at the peak, against a target of 40, and a call cost a host of [the fleet](where-the-time-goes.md) 0.36 ms. The aim was to halve that for any traffic, so nothing might be kept for a window.
+A true host used 52-67% of its core at the peak, against a target of 40, and a call cost a host of [the fleet](first-full-size-run.md) 0.36 ms. The aim was to halve that for any traffic, so nothing might be kept for a window.
 **That is missed.** These changes take about a sixth off the scan threads of `share`, and more while a partition's newest block is small. [The final timing](cost-of-0.9.md#the-release-against-080) has whole builds.
 
 ## Method
