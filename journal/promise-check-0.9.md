@@ -1,6 +1,7 @@
 # The promises of 0.9.0
 
-There were three checks: of swaps, loads and rescues; of [stored sums, the admission and SQL](#stored-sums-the-admission-and-sql); and of [sums alone, PostgreSQL's protocol and the standby](#sums-alone-postgresqls-protocol-and-the-standby). None met a loss or a wrong answer in a record.
+There were four checks: of swaps, loads and rescues; of [stored sums, the admission and SQL](#stored-sums-the-admission-and-sql); of [sums alone, PostgreSQL's protocol and the standby](#sums-alone-postgresqls-protocol-and-the-standby); and of [columns, lending and wide waves](#columns-lending-and-wide-waves). None met a loss or a wrong answer in a record.
+[The last](#the-final-check) ran after the last fix, and was clean.
 
 A model that had written none of the code listed what this release adds, changes and withdraws, and judged the records of 12 runs on real processes: 59,471 answers and 554 swaps, with no violation.
 One new promise was broken, which came from reading the code: a purge missed a stage that a rescue had forgotten. It is mended. S4 fails as before.
@@ -346,3 +347,65 @@ The changed tests up to 11a3e539 were read, and none is looser. The balancer's w
 [weakened-checks.md](weakened-checks.md#loads-and-followers-since-305858cc) has the loaders' tests and the reproductions of earlier bugs.
 
 The checker changed too, and no limit or seed did. It keeps most data in RAM, where its slow syncs still apply, and its large run has 66 nodes, so that waves are wide by default. It widens no column that a module which it will deploy reads as narrow, as such a deploy is refused.
+
+### The final check
+
+It ran once on d26c26a6, the last change of the product: thirteen runs in two overlapping halves, and the upgrade. **No promise was broken and no limit of time missed, in 45,478 answers.**
+Only a linter ran beside them, and the load was 80 to 200. Two runs had their data on the disk, and the others in RAM. Another 4,212 answers raced so many writes that they were not judged.
+
+| Cluster and faults | Faults | Answers |
+|---|---|---|
+| **66 nodes and 1,200 partitions**; a pause, an empty and an old disk | 3 | 802 |
+| A standby with a planned promotion; with a dead primary; one that misses purges | 133 | 16,772 |
+| A draw from most faults | 31 | 2,545 |
+| The loss of unsynced bytes, on the disk | 48 | 1,874 |
+| Spoilt sums under corrections, swaps and deploys, on the disk | 17 | 3,062 |
+| An archive and its restores | 7 | 2,214 |
+| Changes of columns, with restores. Nine other runs change columns too | 17 | 3,334 |
+| Wide waves on six hosts that lose time | 12 | 3,436 |
+| Gateways and relays; every type, and racing writes | 20 | 2,462 |
+| SQL over the protocol; copies of recent rows | 28 | 3,333 |
+| The upgrade from 305858cc, node by node, with two kills | | 5,644 |
+
+The counts below leave out the upgrade. Stored sums answered 72,640 subrequests, and recent rows 8,702. Only 21 leaders were lent.
+
+| Id | Promise | Verdict |
+|---|---|---|
+| D1 | Acknowledged writes survive | held, 31,957 |
+| F1, K1 | A call sees every acknowledged write, and each partition once | held, 19,450 |
+| F3 | No answer lacks what an earlier one showed | held, 23,376 |
+| K4 | Top-K lists are exact | held, 2,022 |
+| W10 | The first call after a write's deadline settles it | held, 3,068 |
+| O1 | A key has one result | held, 7,019 |
+| K3 | Refusals are typed | held, 37,113 |
+| V1, E2 | The cluster recovers, and no answer comes long after its deadline | held |
+| SS1, SL11 | Sums are exact and fresh, and equal plain runs | held, 257 by their receipts and 4,638 comparisons |
+| SW1, SW2 | A call sees one generation whole, and never an earlier one | held, 1,825 |
+| PW1 | SQL over the protocol is exact and fresh | held, 2,824 |
+| PW2-PW4 | Revocations hold, faults may be retried, and new tokens log in | held, 2,577 |
+| ST1-ST5 | A standby has all up to its time, and takes no write | held, 9,395 |
+| ST6, ST7 | A planned promotion loses nothing, and the old primary stops | held, 52 |
+| ST8-ST10 | After an unplanned one, all is there up to the reported time, and loads go on | held, 1,173 |
+| ST11, ST12 | A fill and a promotion outlast their leader, and a purge reaches the standby | held, 11 |
+| CO1 | A change of columns is one step, and keeps every value | held, 1,709 |
+| CO2 | A write that races it is stored under the earlier columns or the later, or is refused | held, 150 |
+| CO3 | SQL knows only the present names, also in a text that was asked before | held, 1,716 |
+| CO4 | A repeat under a key is read as the first request was | held, 226 |
+| CO5 | A new schema comes with its rows, and an earlier write's repeat gets `422` | held, 47 |
+| CO6 | A purge erases a dropped column | held, 4 |
+| CO7 | A live service goes on through changes, and one that would break it is refused | held, 80 |
+| CO8 | Restores and standbys have the columns of their time | held, 500 |
+| UP1 | 305858cc upgrades under load, and its archive restores | held |
+| | Rescues, full disks, TLS, S3, PostgreSQL, Kafka and Delta under these faults; goodput | not checked here |
+
+### Many nodes as processes
+
+The last two had heartbeats and timeouts up to 32 times the default. All had few calls.
+
+| Nodes, partitions | Commit | Faults | Outcome |
+|---|---|---|---|
+| 150, 180 | b62ac1d2 | an empty disk, a reboot, and kills and pauses of up to four nodes | held, 756 answers |
+| 420, 504 | e4256543 | an empty disk, and kills and pauses of up to nine nodes | held, 438 answers |
+| 1,000, 1,200 | d26c26a6 | **only one:** an empty disk, which was rebuilt in 45 s | 464 answers were right. The run was ended after 4.5 minutes, while it stopped its nodes |
+
+So 1,000 nodes gave right answers through one fault, which is thin. They need the whole machine: two earlier tries, one with the default timers, had 5 to 10 of its cores and did not form.
