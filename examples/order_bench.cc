@@ -151,8 +151,7 @@ class Bench {
       const double weight = host == 0 ? 1 : (hosts_ - 1.0) / static_cast<double>(runners_.size() - 1);
       spent.ms += weight * took_ms;
       if (host == 0) spent.hottest_ms += took_ms;
-      for (const CoveredDetail& detail : outcome.details) spent.rows += weight * static_cast<double>(detail.rows);
-      spent.rows -= weight * static_cast<double>(outcome.cached_rows);
+      for (const CoveredDetail& detail : outcome.details) spent.rows += weight * static_cast<double>(detail.read_rows);
       replies.push_back(std::move(outcome.disclosure).value());
     }
     return replies;
