@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
 include(cmake/toolchain.cmake)
-project(tallyhost VERSION 0.9.0 LANGUAGES C CXX)
+project(tallyhost VERSION 0.10.0 LANGUAGES C CXX)
 include(cmake/options.cmake)
 include(cmake/modules.cmake)
 include(cmake/native.cmake)

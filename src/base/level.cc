@@ -3,7 +3,7 @@
 namespace th {
 
 const Release& this_release() {
-  static const Release kThis{.name = TH_VERSION, .oldest = 2, .newest = 3};
+  static const Release kThis{.name = TH_VERSION, .oldest = 3, .newest = 4};
   return kThis;
 }
 

@@ -17,6 +17,8 @@ using Level = std::uint32_t;
 inline constexpr Level kFirstLevel = 1;
 // That of release 0.9.0. Tables are replaced by a swap, may be mirrors, and are closed to their sources by a rescue.
 inline constexpr Level kStagingLevel = 3;
+// That of release 0.10.0. A statement is pinned to one version of each partition, and a write to one table.
+inline constexpr Level kPinningLevel = 4;
 
 // One build of the program. Its encoding is fixed for ever, as programs of any age tell it to each other.
 struct Release {
