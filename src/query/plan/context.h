@@ -143,7 +143,7 @@ class Context {
   void hand_over(TermId input, Owner owner);
   // The same for all inputs of an owner.
   void merge_owners(Owner from, Owner into);
-  // Undoes both of these after `plan()`, for a block that may be planned again.
+  // Undoes both of these after `plan()`, so that planning one block changes nothing for another.
   template <class Plan>
   Result<Flow> keeping_owners(Plan plan) {
     const std::vector<Input> before = inputs_;

@@ -108,7 +108,7 @@ Result<Flow> join_dependent(Context& context, JoinKind kind, Flow flow, Source s
   const TermId own_number = TH_TRY(context.terms.add(source.columns.back()));
   if (!contains(wanted, own_number)) wanted.push_back(own_number);
   on.push_back(TH_TRY(context.terms.compare("=", number, own_number)));
-  Flow own = TH_TRY(context.keeping_owners([&] { return plan_source(context, source, where, wanted); }));
+  Flow own = TH_TRY(plan_source(context, source, where, wanted));
   return join(context, kind, std::move(flow), std::move(own), on);
 }
 

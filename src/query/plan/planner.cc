@@ -117,6 +117,26 @@ Result<> sort(Context& context, const Block& block, Flow& flow) {
   return {};
 }
 
+Result<Flow> plan_clauses(Context& context, Block& block) {
+  move_conditions_of_keys(context, block);
+  simplify_left_joins(context, block);
+  TH_TRY(move_joins_to_hosts(context, block));
+  Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
+  const std::vector<TermId> outputs = block.output_terms();
+  if (block.has_windows) {
+    TH_TRY(attach(context, flow, windows_of(context, block)));
+    TH_TRY(filter(context, flow, block.qualify));
+  }
+  if (block.distinct) {
+    flow = TH_TRY(project_as_keys(context, std::move(flow), outputs));
+    push(flow, DistinctPlan{places_from(0, outputs.size())});
+    if (!std::ranges::all_of(block.sort_terms(), [&](TermId id) { return provides(context, flow, id); }))
+      return bad_sql("after SELECT DISTINCT, ORDER BY can use only what is selected");
+  }
+  if (!block.sorts.empty() || block.is_limited()) TH_TRY(sort(context, block, flow));
+  return project(context, std::move(flow), outputs);
+}
+
 bool lists_rows(const Block& block) {
   return !block.is_grouped && std::ranges::any_of(block.sources, [](const Source& source) {
     return source.is_stored() || std::ranges::any_of(source.branches, lists_rows);
@@ -147,23 +167,7 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
 }
 
 Result<Flow> plan_block(Context& context, Block block) {
-  move_conditions_of_keys(context, block);
-  simplify_left_joins(context, block);
-  TH_TRY(move_joins_to_hosts(context, block));
-  Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
-  const std::vector<TermId> outputs = block.output_terms();
-  if (block.has_windows) {
-    TH_TRY(attach(context, flow, windows_of(context, block)));
-    TH_TRY(filter(context, flow, block.qualify));
-  }
-  if (block.distinct) {
-    flow = TH_TRY(project_as_keys(context, std::move(flow), outputs));
-    push(flow, DistinctPlan{places_from(0, outputs.size())});
-    if (!std::ranges::all_of(block.sort_terms(), [&](TermId id) { return provides(context, flow, id); }))
-      return bad_sql("after SELECT DISTINCT, ORDER BY can use only what is selected");
-  }
-  if (!block.sorts.empty() || block.is_limited()) TH_TRY(sort(context, block, flow));
-  return project(context, std::move(flow), outputs);
+  return context.keeping_owners([&] { return plan_clauses(context, block); });
 }
 
 }  // namespace th::query

@@ -1,6 +1,7 @@
 #include "query/plan/preparation.h"
 
 #include "base/codec.h"
+#include "base/ensure.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/run/sent_rows.h"
@@ -11,10 +12,10 @@ namespace {
 // A plan's arguments go to every host. This is the room that a query has for them.
 constexpr std::size_t kMostSentBytes = 4_MiB;
 
-// Its partition key comes first. The leaf is never run.
+// Its partition key comes first.
 Result<Flow> read_table(Context& context, const Source& source, std::vector<TermId> used, std::optional<TermId> where,
                         std::vector<abi::ColumnUse>& columns) {
-  Flow flow{make_tree(Relation()), {TH_TRY(column_of(context, source, source.table.schema->partition_by))}};
+  Flow flow{make_tree(HostRows()), {TH_TRY(column_of(context, source, source.table.schema->partition_by))}};
   if (where) used.push_back(*where);
   context.walk(used, [&](TermId id) {
     const Term& term = context.terms[id];
@@ -39,7 +40,11 @@ Result<RowPlan::Joined> join_step(Context& context, const Node& join, const Node
   RowPlan::Joined step{std::get<JoinPlan>(join.plan)};
   const std::vector<const Node*> right = spine_of(join.inputs[1]);
   if (right[0] == second_leaf) {
-    for (const Node* const node : std::span(right).subspan(1)) step.before.push_back(std::get<ComputePlan>(node->plan));
+    for (const Node* const node : std::span(right).subspan(1)) {
+      const auto* const plan = std::get_if<ComputePlan>(&node->plan);
+      TH_ENSURE(plan != nullptr, "hosts only filter the second table of a join");
+      step.before.push_back(*plan);
+    }
     return step;
   }
   const Relation* const rows = context.surroundings.rows_of(join.inputs[1]);

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/ensure.h"
+
 namespace th::query {
 namespace {
 
@@ -89,6 +91,10 @@ Result<std::vector<Row>> rows_where(std::span<const Term> terms, TermId conditio
 }
 
 Result<Relation> compute(const ComputePlan& plan, const Relation& input, Work& work) {
+  const auto is_given = [&](const Term& term) {
+    return term.op != Op::input || term.low.value() < input.columns.size();
+  };
+  TH_ENSURE(std::ranges::all_of(plan.terms, is_given), "a node gets the columns that it was planned for");
   std::map<TermId, ColumnBuilder> computed;
   for (const TermId id : plan.outputs) {
     if (plan.terms[id].op != Op::input && !computed.contains(id))

@@ -31,6 +31,7 @@ struct Title {
     return fmt::format("Hosts of {}: {}", stage.rows.table, fmt::join(parts, ", "));
   }
   std::string operator()(const Relation& /*rows*/) const { return "Rows in memory"; }
+  std::string operator()(const HostRows& /*rows*/) const { return "Rows on the hosts"; }
   std::string operator()(const ComputePlan& plan) const { return plan.where ? "Filter" : ""; }
   std::string operator()(const SortPlan& plan) const {
     const std::string limit = plan.limit != UINT64_MAX ? fmt::format(", keep {}", plan.limit) : "";

@@ -71,6 +71,11 @@ struct Operator {
     return *result;
   }
   Result<Relation> operator()(const Relation& relation) const { return relation; }
+  Result<Relation> operator()(const HostRows& /*rows*/) const {
+    return fail(Code::budget, "call_bytes",
+                "a subquery within a subquery needs more rows of a table than fit the caps; give a condition, or "
+                "write it as a join");
+  }
   Result<Relation> operator()(const ComputePlan& plan) const { return compute(plan, inputs[0], work); }
   Result<Relation> operator()(const GroupPlan& plan) const { return group(plan, inputs[0], work); }
   Result<Relation> operator()(const DistinctPlan& plan) const { return distinct(plan, inputs[0], work); }

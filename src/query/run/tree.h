@@ -37,11 +37,14 @@ struct LastStep {
   std::uint32_t number = 0;
 };
 
+// The rows of a table, below the nodes that its hosts run. The coordinator never has them.
+struct HostRows {};
+
 // A statement's plan is a tree. A leaf is a stage, which runs on the hosts, or a relation in memory. All other nodes
 // run on the coordinator, each over the whole relations of its inputs. Immutable.
 struct Node {
   std::variant<StagePlan, Relation, ComputePlan, SortPlan, GroupPlan, DistinctPlan, JoinPlan, WindowPlan, RepeatPlan,
-               AppendPlan, RecursePlan, LastStep>
+               AppendPlan, RecursePlan, LastStep, HostRows>
       plan;
   std::vector<Tree> inputs;
   std::uint64_t size = 1;  // In nodes, of which one that is shared counts each time.
