@@ -95,14 +95,23 @@ void put_row(Bytes& out, const Writers& writers, Row row, const std::optional<Co
            [&](std::size_t at) { return !writers[at].is_null(row) && (writers[at].append(out, row), true); });
 }
 
-Result<> put_rows(Bytes& out, const Writers& writers, Row rows, const std::optional<CopyFormat>& copy,
-                  query::Work& work) {
+std::uint64_t text_bytes_in(const query::Relation& relation, Row row) {
+  std::uint64_t size_bytes = 0;
+  for (const auto& column : relation.columns)
+    size_bytes += column->texts && column->flags[row] == 0 ? column->text_at(row).size() : 0;
+  return size_bytes;
+}
+
+Result<> put_rows(Bytes& out, const Writers& writers, const query::Relation& relation,
+                  const std::optional<CopyFormat>& copy, query::Work& work) {
   const std::uint64_t most_bytes = work.budget().partial_bytes;
+  const Row rows = relation.rows;
   std::size_t counted_bytes = 0;
   for (Row row = 0; row < rows; ++row) {
+    // Its columns may all show one long list.
+    TH_TRY(query::check_answer_size(out.size() + text_bytes_in(relation, row), work.budget()));
     put_row(out, writers, row, copy);
-    if (out.size() > most_bytes)
-      return fail(Code::budget, "partial_bytes", "the answer exceeds {} bytes; give a LIMIT", most_bytes);
+    TH_TRY(query::check_answer_size(out.size(), work.budget()));
     if (row % kRowsBetweenChecks != kRowsBetweenChecks - 1) continue;
     if (counted_bytes == 0) out.reserve(std::min(out.size() / kRowsBetweenChecks * rows * 9 / 8, most_bytes));
     const std::size_t more_bytes = out.size() - std::exchange(counted_bytes, out.size());
@@ -158,7 +167,7 @@ Result<abi::Response> render(const query::Answer& answer, const Inquiry& inquiry
   TH_TRY(work.hold(answer.rows.size_bytes()));
   if (inquiry.copy && inquiry.copy->has_header && !copies_binary)
     put_header(reply.messages, reply.description.fields, *inquiry.copy);
-  TH_TRY(put_rows(reply.messages, writers, answer.rows.rows, inquiry.copy, work));
+  TH_TRY(put_rows(reply.messages, writers, answer.rows, inquiry.copy, work));
   if (copies_binary) put_end_of_binary_copy(reply.messages);
   return response_of(std::move(reply));
 }

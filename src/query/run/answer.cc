@@ -28,22 +28,64 @@ void append_cell(std::string& out, Int128 value, Type type) {
   append_text(out, std::string_view(time).substr(0, time.find('T')));
 }
 
-void append_elements(std::string& out, std::string_view array, Type type) {
-  out += '[';
-  for (std::string_view before; const std::optional<std::string>& text : read_elements(array).value_or(Elements())) {
-    out += std::exchange(before, ",");
-    const std::optional<Int128> cell = text && type != kText ? read_cell(*text, type) : std::nullopt;
-    cell ? append_cell(out, *cell, type) : text&& type == kText ? append_text(out, *text) : void(out += "null");
-  }
-  out += ']';
+// No less than its escapes make it.
+std::uint64_t json_size_of(std::string_view text) {
+  std::uint64_t size_bytes = text.size();
+  for (const unsigned char each : text)
+    size_bytes += each == '"' || each == '\\' || each == '\n' ? 1 : each < ' ' ? 5 : 0;
+  return size_bytes;
 }
 
-void append_value(std::string& out, const Values& column, Row row) {
-  if (column.flags[row] != 0) return void(out += "null");
-  if (is_array(column.type)) return append_elements(out, column.text_at(row), element_of(column.type));
-  column.type.kind == Kind::text ? append_text(out, column.text_at(row))
-                                 : append_cell(out, column.cells[row], column.type);
-}
+// One value can be a list of any size, so each is paid for as it is written.
+class JsonWriter {
+ public:
+  JsonWriter(std::string& out, Work& work) : out_(out), work_(work) {}
+
+  Result<> append(const Values& column, Row row) {
+    if (column.flags[row] != 0) {
+      out_ += "null";
+    } else if (is_array(column.type)) {
+      TH_TRY(append_elements(column.text_at(row), element_of(column.type)));
+    } else if (column.type.kind == Kind::text) {
+      TH_TRY(grow_to(out_.size() + json_size_of(column.text_at(row))));
+      append_text(out_, column.text_at(row));
+    } else {
+      append_cell(out_, column.cells[row], column.type);
+    }
+    return grow_to(out_.size());
+  }
+
+ private:
+  Result<> append_elements(std::string_view array, Type type) {
+    out_ += '[';
+    for (ElementReader reader(array); reader.next();) {
+      if (reader.place() > 1) out_ += ',';
+      const std::optional<std::string>& text = reader.element();
+      if (!text || type == kText) {
+        text ? append_text(out_, *text) : void(out_ += "null");
+      } else {
+        const std::optional<Int128> cell = read_cell(*text, type);
+        if (!cell) return overflow();
+        append_cell(out_, *cell, type);
+      }
+      TH_TRY(grow_to(out_.size()));
+    }
+    out_ += ']';
+    return {};
+  }
+
+  Result<> grow_to(std::uint64_t size_bytes) {
+    if (size_bytes <= paid_bytes_) return {};
+    TH_TRY(check_answer_size(size_bytes, work_.budget()));
+    const std::uint64_t more_bytes = size_bytes - std::exchange(paid_bytes_, size_bytes);
+    TH_TRY(work_.hold(2 * more_bytes));
+    return work_.meter().spend(4 * more_bytes);
+  }
+
+  std::string& out_;
+  Work& work_;
+  std::uint64_t paid_bytes_ = 0;
+};
 
 // As JSON strings.
 std::vector<std::string> distinct_names(std::span<const Heading> headings) {
@@ -70,6 +112,11 @@ std::string Heading::type_name() const {
   return sort == Sort::decimal ? fmt::format("decimal({},{})", precision, scale) : kNames.at(std::to_underlying(sort));
 }
 
+Result<> check_answer_size(std::uint64_t size_bytes, const abi::Budget& budget) {
+  if (size_bytes <= budget.partial_bytes) return {};
+  return fail(Code::budget, "partial_bytes", "the answer exceeds {} bytes; give a LIMIT", budget.partial_bytes);
+}
+
 Result<std::string> to_json(const Answer& answer, const Allowance& allowance) {
   Work work(allowance);
   TH_TRY(work.hold(answer.rows.size_bytes()));
@@ -79,20 +126,14 @@ Result<std::string> to_json(const Answer& answer, const Allowance& allowance) {
     out +=
         fmt::format(R"({}{{"name":{},"type":"{}"}})", at == 0 ? "" : ",", names[at], answer.headings[at].type_name());
   out += R"(],"rows":[)";
+  JsonWriter writer(out, work);
   for (Row row = 0; row < answer.rows.rows; ++row) {
-    const std::size_t start = out.size();
     out += row == 0 ? "{" : ",{";
     for (std::size_t at = 0; at < names.size(); ++at) {
       out.append(at == 0 ? "" : ",").append(names[at]) += ':';
-      append_value(out, answer.rows[at], row);
+      TH_TRY(writer.append(answer.rows[at], row));
     }
     out += '}';
-    if (out.size() > allowance.budget.partial_bytes) {
-      return fail(Code::budget, "partial_bytes", "the answer exceeds {} bytes; give a LIMIT",
-                  allowance.budget.partial_bytes);
-    }
-    TH_TRY(work.hold(2 * (out.size() - start)));
-    TH_TRY(work.meter().spend(4 * (out.size() - start)));
   }
   return std::move(out) + "]}";
 }

@@ -28,6 +28,9 @@ struct Answer {
   bool lists_rows = false;  // It copies rows of a table, and does not only add them up.
 };
 
+// An error if an answer of so many bytes passes its cap.
+Result<> check_answer_size(std::uint64_t size_bytes, const abi::Budget& budget);
+
 // {"columns": [{"name", "type"}], "rows": [{name: value}]}. A name that is taken gets a number, as in id_1.
 Result<std::string> to_json(const Answer& answer, const Allowance& allowance);
 

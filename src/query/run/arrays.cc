@@ -2,7 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/str_split.h>
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/cell_text.h"
@@ -19,28 +18,6 @@ constexpr std::uint8_t kArraysByScale = 128;
 constexpr std::string_view kSpaces = " \t\n\r\v\f";
 
 void skip_spaces(std::string_view& rest) { rest.remove_prefix(std::min(rest.find_first_not_of(kSpaces), rest.size())); }
-
-// Leaves the comma after it. False if it is malformed.
-bool take_element(std::string_view& rest, Elements& elements) {
-  skip_spaces(rest);
-  if (!rest.starts_with('"')) {
-    const std::string_view written = rest.substr(0, rest.find(','));
-    rest.remove_prefix(written.size());
-    const std::string bare(written.substr(0, written.find_last_not_of(kSpaces) + 1));
-    elements.push_back(absl::EqualsIgnoreCase(bare, "null") ? std::nullopt : std::optional(bare));
-    return !bare.empty() && bare.find_first_of("{}\"\\") == std::string::npos;
-  }
-  std::string text;
-  for (rest.remove_prefix(1); rest.size() > 1 && rest[0] != '"'; rest.remove_prefix(1)) {
-    if (rest[0] == '\\') rest.remove_prefix(1);
-    text += rest[0];
-  }
-  if (!rest.starts_with('"')) return false;
-  rest.remove_prefix(1);
-  skip_spaces(rest);
-  elements.emplace_back(std::move(text));
-  return rest.empty() || rest[0] == ',';
-}
 
 void append_float(std::string& out, double number) {
   const std::size_t start = out.size();
@@ -69,22 +46,51 @@ Type element_of(Type array) {
   return {static_cast<Kind>(kind)};
 }
 
+ElementReader::ElementReader(std::string_view array) : rest_(trimmed(array)) {
+  is_vector_ = !rest_.starts_with('{') && !rest_.starts_with('(');
+  is_sound_ = is_vector_ ? rest_.find_first_not_of("0123456789- ") == std::string_view::npos
+                         : rest_.size() >= 2 && rest_.back() == (rest_[0] == '{' ? '}' : ')');
+  if (is_sound_ && !is_vector_) rest_ = rest_.substr(1, rest_.size() - 2);
+  has_more_ = is_sound_ && rest_.find_first_not_of(kSpaces) != std::string_view::npos;
+}
+
+bool ElementReader::next() {
+  if (!has_more_) return false;
+  is_sound_ = take_element();
+  has_more_ = is_sound_ && !rest_.empty();
+  rest_.remove_prefix(has_more_ ? 1 : 0);
+  ++place_;
+  return is_sound_;
+}
+
+// Leaves the separator after it. False if it is malformed.
+bool ElementReader::take_element() {
+  skip_spaces(rest_);
+  std::string& text = element_.emplace();
+  if (!rest_.starts_with('"')) {
+    const std::string_view written = rest_.substr(0, rest_.find(is_vector_ ? ' ' : ','));
+    rest_.remove_prefix(written.size());
+    text = written.substr(0, written.find_last_not_of(kSpaces) + 1);
+    if (!absl::EqualsIgnoreCase(text, "null"))
+      return !text.empty() && text.find_first_of("{}\"\\") == std::string::npos;
+    element_.reset();
+    return true;
+  }
+  for (rest_.remove_prefix(1); rest_.size() > 1 && rest_[0] != '"'; rest_.remove_prefix(1)) {
+    if (rest_[0] == '\\') rest_.remove_prefix(1);
+    text += rest_[0];
+  }
+  if (!rest_.starts_with('"')) return false;
+  rest_.remove_prefix(1);
+  skip_spaces(rest_);
+  return rest_.empty() || rest_[0] == ',';
+}
+
 std::optional<Elements> read_elements(std::string_view array) {
-  array = trimmed(array);
   Elements elements;
-  if (!array.starts_with('{') && !array.starts_with('(')) {
-    if (array.find_first_not_of("0123456789- ") != std::string_view::npos) return std::nullopt;
-    for (const auto number : absl::StrSplit(std::string(array), ' ', absl::SkipEmpty()))
-      elements.emplace_back(std::string(number));
-    return elements;
-  }
-  if (array.size() < 2 || array.back() != (array[0] == '{' ? '}' : ')')) return std::nullopt;
-  std::string_view rest = array.substr(1, array.size() - 2);
-  if (rest.find_first_not_of(kSpaces) == std::string_view::npos) return elements;
-  for (; take_element(rest, elements); rest.remove_prefix(1)) {
-    if (rest.empty()) return elements;
-  }
-  return std::nullopt;
+  ElementReader reader(array);
+  while (reader.next()) elements.push_back(reader.element());
+  return reader.is_sound() ? std::optional(std::move(elements)) : std::nullopt;
 }
 
 void append_element(std::string& out, std::string_view element) {

@@ -30,7 +30,32 @@ Type element_of(Type array);
 
 using Elements = std::vector<std::optional<std::string>>;
 
-// Nothing unless it is an array of one dimension, a vector or a kPlacedElement.
+// Walks the text of an array of one dimension, a vector or a kPlacedElement, which outlives it. A list of `array_agg`
+// may have millions of elements, so it holds only one.
+class ElementReader {
+ public:
+  explicit ElementReader(std::string_view array = "");
+
+  // False at the end, and where the text is malformed.
+  bool next();
+  const std::optional<std::string>& element() const { return element_; }
+  // That of the element, from 1.
+  std::int64_t place() const { return place_; }
+  // As far as it has been read.
+  bool is_sound() const { return is_sound_; }
+
+ private:
+  bool take_element();
+
+  std::string_view rest_;
+  std::optional<std::string> element_;
+  std::int64_t place_ = 0;
+  bool is_vector_ = false;
+  bool has_more_ = false;
+  bool is_sound_ = false;
+};
+
+// Of a text whose size is bounded. Nothing if it is malformed.
 std::optional<Elements> read_elements(std::string_view array);
 // In quotes where it needs them.
 void append_element(std::string& out, std::string_view element);

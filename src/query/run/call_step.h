@@ -26,6 +26,7 @@ class CallStep {
       if (call_.has_loop()) return run_loop(values, flags);
     }
     made_.clear();
+    call_.forget_texts();
     const EmittedTexts texts = dictionaries.texts();
     const bool by_code = varying_.size() == 1 && is_text_[varying_[0]] && texts.size() <= 32 * values.size();
     row_by_code_.assign(by_code ? texts.size() : 1, kNoRow);
@@ -73,8 +74,9 @@ class CallStep {
     }
     std::string& bytes = made_.bytes();
     const std::size_t start = bytes.size();
+    TH_TRY(pay_for_step(meter_, call_.cost(given)));
     const std::optional<Int128> result = call_(given, bytes);
-    TH_TRY(meter_.spend(call_.cost(given) + bytes.size() - start));
+    TH_TRY(meter_.spend(bytes.size() - start));
     if (!result || !fits<Number>(*result, term_.type) || bytes.size() - start > abi::kMaxStringBytes) {
       bytes.resize(start);
       return false;

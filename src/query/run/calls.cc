@@ -40,8 +40,22 @@ constexpr std::array<std::string_view, std::to_underlying(to_float4) + 1> kSigna
 
 // Bounds the time that one byte of a string takes.
 constexpr int kMostExpressionSteps = 1000;
+constexpr std::size_t kMostCopiedBytes = 4 * abi::kMaxStringBytes;
 
 bool has_expression(Function function) { return function >= matches && function <= regexp_replace; }
+
+// Only a list can be longer than a string. Any other function than these would copy it, or make it longer still.
+bool reads_in_place(Function function) {
+  return (function >= length && function <= regexp_extract) || (function >= substring && function <= split_part) ||
+         (function >= array_size && function <= has_elements) || function == lpad || function == rpad ||
+         function == md5 || function == hash;
+}
+
+// Whether it may go through its second argument for each byte of its first.
+bool searches(Function function) {
+  return function == strpos || function == is_like || (function >= ltrim && function <= replace) ||
+         function == split_to_array || function == translate;
+}
 
 std::unique_ptr<const re2::RE2> compile(const std::string& expression) {
   re2::RE2::Options options;
@@ -166,7 +180,9 @@ bool append_text(std::string& out, Function function, const Call::Arguments& arg
   if (function == lower) strings::append_lower(out, first.text);
   if (function == reverse) strings::append_reversed(out, first.text);
   if (function == concat) out.append(first.text).append(second.text);
-  if (function >= substring) out += part_of_text(function, args);
+  const std::string_view part = function >= substring ? part_of_text(function, args) : "";
+  if (part.size() > abi::kMaxStringBytes) return false;
+  out += part;
   return true;
 }
 
@@ -213,6 +229,8 @@ Call::Call(const Term& term, Type first)
 Call::~Call() = default;
 
 std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) {
+  const auto is_long = [](const Argument& one) { return one.text.size() > kMostCopiedBytes; };
+  if (std::ranges::any_of(args, is_long) && !reads_in_place(function_)) return std::nullopt;
   if (structured_) return (*structured_)(args, out);
   if (function_ < to_text) return of_times(args, out);
   if (function_ < covariance) return of_any(args, out);
@@ -232,12 +250,21 @@ void Call::run_loop(const std::int64_t* first, const std::int64_t* second, std::
   Buckets(term_.list, type).replace_by_least(second, out);
 }
 
+void Call::forget_texts() {
+  if (structured_) structured_->forget_texts();
+}
+
 std::uint64_t Call::cost(const Arguments& args) const {
   constexpr std::uint64_t kUnitsOfACall = 20;
-  if (structured_)
-    return kUnitsOfACall * (4 + args[0].text.size() + args[1].text.size()) + args[0].text.size() * args[1].text.size();
-  const std::uint64_t of_a_byte = expression_ ? expression_->ProgramSize() : args[1].text.size() + 1;
-  return kUnitsOfACall * (1 + term_.texts.size()) + args[0].text.size() * of_a_byte;
+  // So high that the set of a step that is allowed stays below 100 MiB.
+  constexpr std::uint64_t kUnitsOfASoughtByte = 400;
+  const std::uint64_t first = args[0].text.size();
+  const std::uint64_t second = args[1].text.size();
+  const std::uint64_t of_a_byte = expression_ ? expression_->ProgramSize() : searches(function_) ? second : 0;
+  const std::uint64_t of_set =
+      function_ == has_elements ? kUnitsOfASoughtByte * args[structured_->sought_of(args)].text.size() : 0;
+  return kUnitsOfACall * (1 + term_.texts.size()) + (structured_ ? kUnitsOfACall : 1) * (first + second) +
+         first * (of_a_byte + args[2].text.size()) + of_set;
 }
 
 std::optional<Int128> Call::of_times(const Arguments& args, std::string& out) {

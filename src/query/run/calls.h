@@ -135,6 +135,8 @@ class Call {
     return (function_ == Function::hash || function_ == Function::bucket) && first_.kind != Kind::text;
   }
   void run_loop(const std::int64_t* first, const std::int64_t* second, std::span<std::int64_t> out) const;
+  // Before the texts that it has been given change or end.
+  void forget_texts();
   // At most, in a Meter's units.
   std::uint64_t cost(const Arguments& args) const;
 

@@ -284,6 +284,10 @@ std::unexpected<Error> overflow() {
               "for it, as for a division by zero, the root of a negative number, or a string of over 4096 bytes");
 }
 
+std::unexpected<Error> list_too_long() {
+  return fail(Code::budget, "cpu", "a list is too long for what the query does with it; use its rows instead");
+}
+
 std::uint64_t fraction_bytes(std::span<const Term> terms, std::size_t rows) {
   return std::ranges::count_if(terms, is_quotient) * rows * sizeof(Fraction);
 }

@@ -8,6 +8,13 @@
 namespace th::query {
 
 std::unexpected<Error> overflow();
+std::unexpected<Error> list_too_long();
+
+// Before a function of one value, which nothing can interrupt. It refuses one that may take seconds.
+inline Result<> pay_for_step(Meter& meter, std::uint64_t units) {
+  constexpr std::uint64_t kMostUnits = 2'000'000'000;
+  return units <= kMostUnits ? meter.spend(units) : list_too_long();
+}
 
 // Strings that are numbered as they are appended.
 class TextList {

@@ -177,7 +177,8 @@ Result<Values> fold_into_lists(Type type, std::string_view separator, const Valu
         list.append(std::exchange(before, separator)) += item;
       }
     }
-    rows.empty() ? lists.append(0, kNull) : TH_TRY(lists.append_text(is_array(type) ? list + '}' : list));
+    if (is_array(type)) list += '}';
+    rows.empty() ? lists.append(0, kNull) : TH_TRY(lists.append_text(list));
   }
   return std::move(lists).finish();
 }

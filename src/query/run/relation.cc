@@ -6,6 +6,7 @@ namespace th::query {
 namespace {
 
 constexpr std::uint64_t kUnleasedBytes = 1_MiB;  // As for a worker's other small buffers.
+constexpr std::uint64_t kMostListBytes = 256_MiB;
 
 }  // namespace
 
@@ -79,7 +80,12 @@ Result<Relation> gather(const Relation& relation, std::span<const Row> rows, Wor
 
 Result<> check_values(const Values& column) {
   if (std::ranges::any_of(column.flags, [](std::uint8_t flags) { return (flags & kOverflow) != 0; })) return overflow();
-  return {};
+  std::uint64_t list_bytes = 0;
+  for (Row row = 0; column.texts && row < column.cells.size(); ++row) {
+    const std::size_t size = column.flags[row] == 0 ? column.text_at(row).size() : 0;
+    if (size > abi::kMaxStringBytes) list_bytes += size;
+  }
+  return list_bytes <= kMostListBytes ? Result<>() : list_too_long();
 }
 
 }  // namespace th::query

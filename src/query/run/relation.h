@@ -101,7 +101,8 @@ class ColumnBuilder {
 Result<Values> gather(const Values& column, std::span<const Row> rows, Work& work);
 Result<Relation> gather(const Relation& relation, std::span<const Row> rows, Work& work);
 
-// An error if a cell has overflown.
+// Before a column is compared or shown. An error if a cell has overflown, or if its rows repeat long lists so often
+// that reading each once would take seconds.
 Result<> check_values(const Values& column);
 
 }  // namespace th::query

@@ -1,14 +1,15 @@
 #include "query/run/structured_calls.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <openssl/evp.h>
 
-#include "base/contains.h"
 #include "base/hash.h"
 #include "ingest/formats/cell_text.h"
 #include "query/run/strings.h"
 #include "query/sql/identifiers.h"
+#include "tallyhost/abi/chunk.h"
 
 namespace th::query {
 namespace {
@@ -52,6 +53,36 @@ Elements split(std::string_view text, std::string_view separator) {
   return {parts.begin(), parts.end()};
 }
 
+std::optional<Int128> find_in(std::string_view array, const std::string& wanted) {
+  ElementReader reader(array);
+  bool has_null = false;
+  for (; reader.next(); has_null |= !reader.element()) {
+    if (reader.element() == wanted) return reader.place();
+  }
+  return reader.is_sound() ? std::optional<Int128>(has_null ? -1 : 0) : std::nullopt;
+}
+
+// False if it is malformed, or if they are more than a string can have.
+bool take_elements(std::string_view array, Int128 first, Int128 last, Elements& taken) {
+  ElementReader reader(array);
+  for (std::size_t size_bytes = 0; reader.place() < last && reader.next();) {
+    if (reader.place() < first) continue;
+    size_bytes += taken.emplace_back(reader.element()).value_or("").size() + 1;
+    if (size_bytes > abi::kMaxStringBytes) return false;
+  }
+  return reader.is_sound();
+}
+
+bool append_joined(std::string& out, std::string_view array, std::string_view separator) {
+  const std::size_t most = out.size() + abi::kMaxStringBytes;
+  ElementReader reader(array);
+  for (std::string_view before; out.size() <= most && reader.next();) {
+    if (const std::optional<std::string>& each = reader.element())
+      out.append(std::exchange(before, separator)) += *each;
+  }
+  return reader.is_sound();
+}
+
 }  // namespace
 
 std::optional<Int128> StructuredCall::operator()(const Call::Arguments& args, std::string& out) {
@@ -90,48 +121,54 @@ std::string StructuredCall::text_of(const Call::Argument& value) const {
 }
 
 std::optional<Int128> StructuredCall::of_array(const Call::Arguments& args, std::string& out) {
-  if (const std::string_view array = args[function_ == find_element ? 1 : 0].text; array != array_)
-    elements_ = read_elements(array_ = array);
-  if (!elements_) return std::nullopt;
-  const Elements& elements = *elements_;
-  if (function_ == array_size) return elements.size();
-  if (function_ == find_element) {
-    const auto found = std::ranges::find(elements, std::optional(text_of(args[0])));
-    if (found != elements.end()) return found - elements.begin() + 1;
-    return std::ranges::all_of(elements, &std::optional<std::string>::has_value) ? 0 : -1;
+  const auto& [first, second, third] = args;
+  if (function_ == has_element || function_ == element) return at_place(args, out);
+  if (function_ == find_element) return find_in(second.text, text_of(first));
+  if (function_ == has_elements) return has_sought(args);
+  if (function_ == join_elements) return append_joined(out, first.text, second.text) ? std::optional(0) : std::nullopt;
+  if (function_ == array_size) {
+    ElementReader reader(first.text);
+    while (reader.next()) continue;
+    return reader.is_sound() ? std::optional(reader.place()) : std::nullopt;
   }
-  if (function_ == concat_arrays) {
-    std::optional<Elements> both = read_elements(args[1].text);
-    if (!both) return std::nullopt;
-    both->insert(both->begin(), elements.begin(), elements.end());
-    append_array(out, *both);
-    return 0;
-  }
-  if (function_ == slice) {
-    const auto end = static_cast<std::ptrdiff_t>(std::clamp<Int128>(args[2].cell, 0, std::ssize(elements)));
-    const auto first = static_cast<std::ptrdiff_t>(std::clamp<Int128>(args[1].cell - 1, 0, end));
-    append_array(out, {elements.begin() + first, elements.begin() + end});
-    return 0;
-  }
-  if (function_ == has_elements) {
-    const std::optional<Elements> wanted = read_elements(args[1].text);
-    if (!wanted) return std::nullopt;
-    const auto is_there = [&](const std::optional<std::string>& each) { return each && contains(elements, each); };
-    return (term_.high.low == 1 ? std::ranges::any_of(*wanted, is_there) : std::ranges::all_of(*wanted, is_there)) ? 1
-                                                                                                                   : 0;
-  }
-  if (function_ == join_elements) {
-    for (std::string_view before; const std::optional<std::string>& each : elements) {
-      if (each) out.append(std::exchange(before, args[1].text)) += *each;
-    }
-    return 0;
-  }
-  const Int128 place = args[1].cell;
-  const auto* const found =
-      place >= 1 && place <= elements.size() ? &elements[static_cast<std::size_t>(place - 1)] : nullptr;
-  if (function_ == has_element) return found != nullptr && found->has_value() ? 1 : 0;
-  if (found != nullptr) out += found->value_or("");
+  Elements taken;
+  const bool fits = function_ == slice ? take_elements(first.text, second.cell, third.cell, taken)
+                                       : take_elements(first.text, 1, kUnbounded, taken) &&
+                                             take_elements(second.text, 1, kUnbounded, taken);
+  if (!fits) return std::nullopt;
+  append_array(out, taken);
   return 0;
+}
+
+std::optional<Int128> StructuredCall::at_place(const Call::Arguments& args, std::string& out) {
+  const std::string_view array = args[0].text;
+  const Int128 place = args[1].cell;
+  if (array.data() != array_.data() || array.size() != array_.size() || place < reader_.place())
+    reader_ = ElementReader(array_ = array);
+  while (reader_.place() < place && reader_.next()) continue;
+  if (!reader_.is_sound()) return std::nullopt;
+  const std::optional<std::string>& found = reader_.element();
+  if (reader_.place() != place || !found) return 0;
+  if (function_ == has_element) return 1;
+  out += *found;
+  return 0;
+}
+
+std::size_t StructuredCall::sought_of(const Call::Arguments& args) const {
+  return term_.high.low == 1 && args[0].text.size() < args[1].text.size() ? 0 : 1;
+}
+
+std::optional<Int128> StructuredCall::has_sought(const Call::Arguments& args) const {
+  absl::flat_hash_set<std::optional<std::string>> missing;
+  ElementReader sought(args[sought_of(args)].text);
+  while (sought.next()) missing.insert(sought.element());
+  const std::size_t count = missing.size();
+  ElementReader given(args[1 - sought_of(args)].text);
+  while (given.next()) {
+    if (given.element()) missing.erase(given.element());
+  }
+  if (!sought.is_sound() || !given.is_sound()) return std::nullopt;
+  return (term_.high.low == 1 ? missing.size() < count : missing.empty()) ? 1 : 0;
 }
 
 std::optional<Int128> StructuredCall::of_list(const Call::Argument& key, std::string& out) const {

@@ -25,7 +25,7 @@ TextStep<Number>::Codes TextStep<Number>::codes_of(std::span<const Number> codes
 
 template <class Number>
 Result<bool> TextStep<Number>::test(std::string_view text, std::string_view other) {
-  TH_TRY(meter_.spend((text.size() + 1) * (term_.op == Op::like ? term_.texts[0].size() : 1)));
+  TH_TRY(pay_for_step(meter_, (text.size() + 1) * (term_.op == Op::like ? term_.texts[0].size() : 1)));
   if (term_.op == Op::like) return strings::is_like(text, term_.texts[0]);
   if (term_.op == Op::listed) return std::binary_search(term_.texts.begin(), term_.texts.end(), text);
   return term_.op == Op::less ? text < other : text == other;
