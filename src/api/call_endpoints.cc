@@ -261,9 +261,6 @@ Result<> call_query(ApiParts& parts, Exchange& exchange) {
   const auto user = exchange.request.header(pgwire::kUserHeader);
   if (user && user != exchange.caller.name)
     return fail(Code::unauthenticated, "other_principal", "the token is not one of this user's");
-  if (user && parts.env.level < pgwire::kPostgresLevel)
-    return fail(Code::bad_request, "unsupported_sql",
-                "PostgreSQL's protocol is not supported until the upgrade has finished");
   if (user && exchange.request.body.empty()) return exchange.respond({}), Result<>();
   exchange.parameters = {std::string(query::kService), std::string(user ? pgwire::kPath : "")};
   Result<CallRequest> call = take_call(exchange, parts.env);

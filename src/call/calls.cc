@@ -85,7 +85,6 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
       bodies_(env.limits.bodies_in_flight_bytes / 2),
       watch_timer_(env.loop) {
   bus.on<WaitingKeys>([this](NodeId /*from*/, const WaitingKeys& keys) { repeats_.hear(keys.marks); });
-  bus.on<Refusing>([](NodeId /*from*/, const Refusing& /*refusing*/) {});
 }
 
 void Calls::call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_up) {
@@ -109,8 +108,7 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_
   const auto mark = request.idempotency_key ? std::optional(mark_of(request)) : std::nullopt;
   const std::uint32_t lot = mark && repeats_.is_repeat(*mark) ? Admission::kLotOfARepeat : lot_of(request, env_.loop);
   const Number number = ++last_number_;
-  if (given_up && !request.idempotency_key && env_.level >= CancelCall::kLevel)
-    cancel_once(number, std::move(given_up));
+  if (given_up && !request.idempotency_key) cancel_once(number, std::move(given_up));
   enter(number, {.message = {.wish = StartCall{std::move(request)}},
                  .deadline = now + time_left,
                  .done = std::move(done),
@@ -125,7 +123,6 @@ void Calls::call(CallRequest request, Fn<void(CallOutcome)> done, GivenUp given_
 }
 
 void Calls::tell_coordinators(const WaitingKeys& keys) {
-  if (env_.level < WaitingKeys::kLevel) return;
   std::set<NodeId> told{env_.self, NodeId()};
   for (std::uint32_t i = 0; i < kResultGroups; ++i) {
     if (const NodeId coordinator = router_.leader(result_group(i)); told.insert(coordinator).second)

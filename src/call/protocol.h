@@ -38,7 +38,6 @@ struct ToCoordinator {
 // No one waits for this call without a key any more. If the message is lost, the call runs to its end.
 struct CancelCall {
   static constexpr MessageKind kKind{410, Lane::calls};
-  static constexpr Level kLevel = 3;
   Forwarding forwarding;
 };
 
@@ -47,14 +46,7 @@ inline Error cancelled_call() { return {Code::bad_request, "cancelled", "the cal
 // From a door to the coordinators, which are the likeliest other doors: the marks of Repeats.
 struct WaitingKeys {
   static constexpr MessageKind kKind{402, Lane::calls};
-  static constexpr Level kLevel = 3;
   std::vector<std::uint32_t> marks;
-};
-
-// Nodes of 0.8.0 tell each other which calls they refuse. It is passed over.
-struct Refusing {
-  static constexpr MessageKind kKind{401, Lane::calls};
-  std::vector<std::array<std::uint8_t, 4>> calls;
 };
 
 }  // namespace th

@@ -16,7 +16,7 @@
 #include "results/earlier_ranges.h"
 #include "results/eraser.h"
 #include "results/result_clock.h"
-#include "shard/host/peers_of_0_8.h"
+#include "shard/host/files_of_0_8.h"
 #include "shard/host/shard_host.h"
 #include "shard/sums/keeper_protocol.h"
 #include "shard/sums/keeper_succession.h"
@@ -36,7 +36,6 @@ struct Store {
   Bus bus;
   sums::Ahead sums_ahead;
   PartitionStore partitions;
-  std::vector<Job> earlier_jobs;  // That 0.8.0 kept being asked.
   std::unique_ptr<Replicas> replicas;
   std::unique_ptr<Cluster> cluster;
 };
@@ -60,7 +59,7 @@ Result<std::unique_ptr<Store>> open_store(Env& env, ClusterOptions options) {
   };
   if (const Result<> marked = results::mark_earlier_ranges(env.key_values); !marked)
     log::warn("results that left under an earlier release may stay on the disk: {}", marked.error().detail);
-  store->earlier_jobs = TH_TRY(of_0_8::take_over(env.disk));
+  TH_TRY(remove_caches_of_0_8(env.disk));
   store->replicas = TH_TRY(Replicas::open(env, store->bus, make_machine));
   store->cluster = TH_TRY(Cluster::open(env, store->bus, *store->replicas, std::move(options)));
   return store;
@@ -114,11 +113,9 @@ struct Node::Parts {
   // Stored sums are made ahead of a change of leader and of a swap, and obey a purge.
   void keep_sums() {
     shard_host.runner().sums().attach(demand, [this] { return menus.menu(); });
-    succession.inherit(std::move(store->earlier_jobs));
-    cluster.on_warmth([this](PartitionId each) { return !succession.is_inheriting() && sums_keeper.is_warm(each); });
-    cluster.on_coming_partitions([this](std::span<const PartitionId> partitions) {
-      return sums_keeper.prepare_to_lead(partitions) || (!partitions.empty() && succession.is_inheriting());
-    });
+    cluster.on_warmth([this](PartitionId each) { return sums_keeper.is_warm(each); });
+    cluster.on_coming_partitions(
+        [this](std::span<const PartitionId> partitions) { return sums_keeper.prepare_to_lead(partitions); });
     cluster.on_catalog([this, seen = cluster.catalog()]() mutable {
       const std::shared_ptr<const Catalog> before = std::exchange(seen, cluster.catalog());
       for (const auto& [name, table] : before->tables_and_stages()) {

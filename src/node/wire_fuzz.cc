@@ -43,7 +43,7 @@ void deliver(std::string_view input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace th;
-  deliver<ReadKey, FindSourceRows, ToCoordinator, Refusing, WaitingKeys, Wave, Replies, FetchSlice, cluster::Announce,
+  deliver<ReadKey, FindSourceRows, ToCoordinator, WaitingKeys, Wave, Replies, FetchSlice, cluster::Announce,
           cluster::Gather, cluster::Claim, cluster::Install, cluster::Summon, cluster::FetchCatalog, cluster::Sweep,
           cluster::WhoLeads, cluster::Leaders, cluster::Reclaim, cluster::Propose, cluster::Proposed, cluster::Inspect,
           cluster::Ping, deploy::Fetch, deploy::Keep, deploy::Warm, replica::Batch, replica::Cargo,

@@ -15,7 +15,6 @@ namespace th::pgwire {
 inline constexpr std::string_view kUserHeader = ":postgres-user";
 // As the call's path, it says that the body is an Inquiry.
 inline constexpr std::string_view kPath = "/postgres";
-inline constexpr Level kPostgresLevel = 3;
 
 struct CopyFormat {
   enum class Kind : std::uint8_t { text, csv, binary };

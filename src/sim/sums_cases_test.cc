@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "replica/groups.h"
-#include "shard/host/peers_of_0_8.h"
 #include "shard/sums/menu_protocol.h"
 #include "sim/test_script.h"
 
@@ -169,67 +168,17 @@ TEST_P(StoredSums, TheyGoWhenTheLimitIsZero) {
   EXPECT_TRUE(std::ranges::none_of(bed.nodes(), has_files));
 }
 
-class StoredSumsBeforeTheirLevel : public StoredSums {
- protected:
-  StoredSumsBeforeTheirLevel() { bed.default_release = {"0.8.0", kFirstLevel, kStagingLevel - 1}; }
-};
-
-TEST_P(StoredSumsBeforeTheirLevel, EachHostHasItsOwnMenuAndSendsNothingNew) {
-  constexpr std::uint16_t kLastKind = 349;
-  hold("news", [](const fake::Packet& it) {
-    return it.from != it.to && it.kind() >= sums::ReportUses::kKind.number && it.kind() <= kLastKind;
-  });
-  for (int times = 0; times < 5; ++times) ASSERT_THAT(call({.k = 2, .least_amount = kPersonal}), HasStatus(200));
-  ask_until_all_have_sums();
-  const double before = total("sums_orders_total");
-  ASSERT_THAT(call({.k = 2, .least_amount = kPersonal}), HasStatus(200));
-  EXPECT_GT(total("sums_orders_total"), before);
-  EXPECT_THAT(net.held(), testing::IsEmpty());
-}
-
-TEST_P(StoredSumsBeforeTheirLevel, NoTopIsScannedAfterTheFinish) {
-  for (const NodeId node : bed.nodes()) bed.release(node) = {"0.9.0", kStagingLevel - 1, kStagingLevel};
-  restart_all();
-  const auto ask_for_tops = [this](int times, Duration between) {
-    for (; times > 0; --times, world.run_for(between))
-      ASSERT_THAT(call({.k = 2, .least_amount = kPersonal}), HasStatus(200));
-  };
-  ask_for_tops(10, 3s);
-  const double scans = total("sums_scans_total");
-  const double orders = total("sums_orders_total");
-  ASSERT_THAT(bed.fetch(kGateway, {"POST", "/v1/cluster/upgrade"}), testing::Optional(HasStatus(200)));
-  ask_for_tops(100, 300ms);
-  EXPECT_EQ(total("sums_scans_total"), scans);
-  EXPECT_GE(total("sums_orders_total"), orders + 100);
-  EXPECT_EQ(total("sums_menu_items"), kShape.nodes);
-}
-
-TEST_P(StoredSumsBeforeTheirLevel, TheRecipesOf080BecomeTheMenuAndItsFilesGo) {
-  ask_until_all_have_sums();
+TEST_P(StoredSums, TheCachesOf080GoAtTheStart) {
   const NodeId host = bed.leader(kGroup);
-  Job job;
-  drop("none", [&](const fake::Packet& it) {
-    if (is<Wave>(it) && !read<Wave>(it)->orders.empty()) job = decode<Job>(read<Wave>(it)->orders[0].job).value();
-    return false;
-  });
-  ASSERT_TRUE(is_served_from_sums());
-  lift("none");
-  std::erase_if(job.inputs.at(0).filters,
-                [](const BoundFilter& filter) { return filter.values != abi::Values(std::vector{kPersonal}); });
   bed.host(host).crash();
   FileSystem& disk = bed.host(host).disk().files();
   const std::string slices = replica::folder_of(kGroup) + "/1.slices.derived";
-  ASSERT_TRUE(disk.remove("menu") && disk.remove("sums") && write_file(disk, slices, "keys"));
-  ASSERT_TRUE(write_sealed(disk, "cluster/habits", 3, encode(std::vector{of_0_8::Recipe{job}})));
-  lift("reclaim");
+  ASSERT_TRUE(write_file(disk, slices, "keys") && write_file(disk, "cluster/habits", "filters"));
   ASSERT_TRUE(bed.start(host) && bed.run_until_healthy(2min));
   EXPECT_FALSE(read_file(disk, slices) || read_file(disk, "cluster/habits"));
-  ASSERT_TRUE(world.run_until([&] { return bed.leader(kGroup) == host; }, 2min));
-  EXPECT_TRUE(is_served_from_sums());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, StoredSums, testing::Values(1, 2));
-INSTANTIATE_TEST_SUITE_P(Seeds, StoredSumsBeforeTheirLevel, testing::Values(1));
 
 }  // namespace
 }  // namespace th::sim

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from earlier_services import module, start_unfinished
+from earlier_services import start_unfinished
 from harness import tallyhost
 
 LARGE = """#include <tallyhost/service.h>
@@ -36,13 +36,11 @@ def test_a_service_of_an_earlier_sdk_can_be_replaced_where_no_new_one_fits(
     start_cluster: StartCluster, tmp_path: Path, edition: Callable[[int], Path]
 ) -> None:
     cluster = start_unfinished(start_cluster, tmp_path, memory_mib=256)
-    cluster.deploy("old", module("strtol-0.3.0", tmp_path))
-
     for number in (1, 2, 3):
         cluster.deploy(f"new{number}", edition(number))
     assert b"service_memory" in cluster.retrying("PUT", "/v1/services/new4", edition(4).read_bytes()).body
-    cluster.deploy("old", edition(4))
-    assert cluster.call("old/size", {}).ok() == {"edition-4": 16 << 20}
+    cluster.deploy("risk", edition(4))
+    assert cluster.call("risk/size", {}).ok() == {"edition-4": 16 << 20}
 
 
 def test_replaced_versions_delay_a_deploy_and_do_not_stop_a_rollback(

@@ -86,11 +86,11 @@ def test_random_joins_whose_groups_are_too_many(start_cluster: StartCluster, see
 
 
 def test_random_statements_before_an_upgrade_has_finished(start_cluster: StartCluster, tmp_path: Path) -> None:
-    """Hosts then get only functions that the release before knows, so the coordinator does more."""
+    """Hosts then get only what the release before knows."""
     cluster, token = upgrade(start_cluster, tmp_path, "topics-0.8.0")
     file = cluster.dir / "cluster.json"
     file.write_text(json.dumps(json.loads(file.read_text()) | {"token": token}))
-    assert cluster.status()["level"] == 2
+    assert cluster.status()["level"] == 3
     twins = Twins(cluster, "early", seed=3, rows=1000)
     add_small_tables(twins, seed=3)
     relations = Relations(random.Random(3), twins.table)

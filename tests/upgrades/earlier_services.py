@@ -1,4 +1,4 @@
-"""Modules that earlier releases built, and a cluster that still runs them."""
+"""Modules that earlier releases built, and a cluster that has one."""
 
 import json
 import lzma

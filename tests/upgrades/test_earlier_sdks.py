@@ -1,4 +1,4 @@
-"""A service of an earlier SDK serves until the upgrade is finished, and the finish waits until none is live."""
+"""A service of an earlier SDK cannot be deployed, and one that came with old data runs no more until it is built again."""
 
 import subprocess
 from pathlib import Path
@@ -8,10 +8,11 @@ from conftest import StartCluster
 from earlier_services import module, start_unfinished
 from format_fixtures import FIXTURES
 from harness import RISK_SERVICE, Cluster, Response, eventually, tallyhost
+from traffic import ALL_TIME
 
 BEYOND_A_LONG = {"text": "3200000000"}
-# What the route `parse` of each module makes of that. The first calls std::strtol.
-CUT = {"strtol-0.3.0": 2**31 - 1, "cast-0.8.0": 3_200_000_000 - 2**32}
+# The route `parse` of each cuts that number. The first calls std::strtol.
+CUT = ["strtol-0.3.0", "cast-0.8.0"]
 
 
 @pytest.fixture(scope="module")
@@ -51,41 +52,17 @@ def test_a_service_of_an_earlier_sdk_cuts_no_number(
     assert cluster.call("old/parse", BEYOND_A_LONG).status == 404
 
 
-def test_an_upgrade_stops_no_service_and_ends_with_none_of_an_earlier_sdk(
-    start_cluster: StartCluster, tmp_path: Path, rebuilt: Path
+def test_a_service_of_an_old_folder_is_refused_until_it_is_built_again(
+    start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    cluster = start_unfinished(start_cluster, tmp_path)
+    cluster = start_unfinished(start_cluster, tmp_path, "0.8.0")
+    assert refusal(cluster.call("risk/summary", ALL_TIME)) == (500, "needs_rebuild")
+    await_warning(cluster, "risk", "Its calls are refused")
     cluster.deploy("risk", RISK_SERVICE)
-    for number, (name, cut) in enumerate(CUT.items()):
-        cluster.deploy(f"old{number}", module(name, tmp_path))
-        assert cluster.call(f"old{number}/parse", BEYOND_A_LONG).ok() == cut
-    await_warning(cluster, "old1", "cannot be finished")
-    assert "[old0, old1] were built with an earlier SDK" in cluster.cli("upgrade", "finish", check=False).stderr
-
-    cluster.retrying("DELETE", "/v1/services/old0").ok()
-    cluster.deploy("old1", rebuilt)
-    cluster.retrying("POST", "/v1/services/old1/rollback", {"version": 1}).ok()
-    assert "[old1] were built with an earlier SDK" in cluster.cli("upgrade", "finish", check=False).stderr
-    cluster.retrying("POST", "/v1/services/old1/rollback", {"version": 2}).ok()
-    assert "finished" in cluster.cli("upgrade", "finish").stdout
-
-    assert refusal(cluster.retrying("POST", "/v1/services/old1/rollback", {"version": 1})) == (400, "needs_rebuild")
-    assert cluster.call("old1/parse", BEYOND_A_LONG).ok() == 3_200_000_000
+    assert refusal(cluster.retrying("POST", "/v1/services/risk/rollback", {"version": 1})) == (400, "needs_rebuild")
+    assert cluster.call("risk/summary", ALL_TIME).ok()["count"] > 0
 
 
-def test_a_restored_service_of_an_earlier_sdk_only_repeats_its_stored_answers(
-    start_cluster: StartCluster, tmp_path: Path, rebuilt: Path
-) -> None:
-    first = start_unfinished(start_cluster, tmp_path)
-    first.retrying("DELETE", "/v1/services/risk").ok()
-    first.deploy("old", module("cast-0.8.0", tmp_path))
-    assert first.call("old/parse", {"text": "7"}, key="seven").ok() == 7
-    first.cli("backup", tmp_path / "backup")
-
-    cluster = start_cluster(nodes=1, replicas=1, partitions=4)
-    cluster.cli("restore", tmp_path / "backup", "--keep-tokens")
-    assert refusal(cluster.call("old/parse", BEYOND_A_LONG, key="new")) == (500, "needs_rebuild")
-    assert cluster.call("old/parse", {"text": "7"}, key="seven", token=first.token).ok() == 7
-    await_warning(cluster, "old", "Its calls are refused")
-    cluster.deploy("old", rebuilt)
-    assert cluster.call("old/parse", BEYOND_A_LONG, key="new").ok() == 3_200_000_000
+def test_the_rebuilt_service_cuts_no_number(cluster: Cluster, rebuilt: Path) -> None:
+    cluster.deploy("rebuilt", rebuilt)
+    assert cluster.call("rebuilt/parse", BEYOND_A_LONG).ok() == 3_200_000_000

@@ -51,7 +51,7 @@ def make_fixture(cluster: Cluster, broker: Broker, out: Path) -> None:
     keep_data_folder(cluster, out)
 
 
-def test_topics_of_0_8_0_go_on_after_the_finish(start_cluster: StartCluster, broker: Broker, tmp_path: Path) -> None:
+def test_topics_of_0_8_0_go_on(start_cluster: StartCluster, broker: Broker, tmp_path: Path) -> None:
     old, url = Upgraded(start_cluster, tmp_path, "topics-0.8.0"), make_topic(broker)
 
     def follow(table: str, *flags: str) -> list[tuple[int, int]]:
@@ -64,8 +64,6 @@ def test_topics_of_0_8_0_go_on_after_the_finish(start_cluster: StartCluster, bro
     old.ask("POST", "mirror/deletions", [{"id": 2, "account": 7}])  # It would return if the topic were read anew.
     send(broker, None, 3)
     send(broker, "c", 5, "1.000")
-    assert "upgrade finish" in old.refusal("versions", url)
-    old.finish()
     assert follow("versions") == [(1, 1), (2, 1), (3, 2), (5, 1000)]
     assert follow("numbered") == [(1, 1), (2, 1), (3, 1), (3, 2), (5, 1000)]
     assert "--keep-rows" in old.refusal("mirror", url)

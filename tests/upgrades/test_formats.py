@@ -3,6 +3,7 @@
 import json
 import tarfile
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import StartCluster
@@ -11,11 +12,14 @@ from harness import RISK_SERVICE, Cluster, eventually, tallyhost
 from pg_wire import Wire
 from traffic import ALL_TIME, activity_row
 
+OF_THIS_SDK = {"release-0.9.0.tar.xz"}
+
 
 @pytest.fixture(params=sorted(path.name for path in FIXTURES.glob("*.tar.xz")) or ["missing"])
 def fixture(request, tmp_path):
     with tarfile.open(FIXTURES / request.param) as archive:
         archive.extractall(tmp_path, filter="tar")
+    (tmp_path / "name").write_text(request.param)
     return tmp_path
 
 
@@ -44,6 +48,15 @@ def runs_the_service(question):
     return question["path"].startswith("/services/") and "key" not in question
 
 
+def assert_opens(cluster: Cluster, recorded: list[Any], fixture: Path) -> None:
+    """A service from before 0.9.0 only repeats its stored answers, until it is built again."""
+    if (fixture / "name").read_text() in OF_THIS_SDK:
+        assert_recorded(cluster, recorded)
+        return
+    assert_recorded(cluster, [each for each in recorded if not runs_the_service(each[0])])
+    assert cluster.call("risk/summary", ALL_TIME, token=recorded[0][0]["token"]).json()["reason"] == "needs_rebuild"
+
+
 def access_to(cluster, token):
     return ("--url", cluster.url(1), "--token", token)
 
@@ -69,10 +82,9 @@ def assert_loads_go_on(cluster, token):
         assert "1 inserted, 2 already there" in done.stdout
 
 
-def assert_sessions_wait_for_their_level(cluster: Cluster, token: str) -> None:
-    level = cluster.retrying("GET", "/v1/cluster", token=token).ok()["level"]
+def assert_takes_sessions(cluster: Cluster, token: str) -> None:
     with Wire(cluster.pg_url()) as wire:
-        assert wire.log_in("admin", token) == (("Z", b"I") if level >= 3 else ("E", "57P03"))
+        assert wire.log_in("admin", token) == ("Z", b"I")
 
 
 def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
@@ -83,13 +95,13 @@ def test_a_data_folder_gives_the_same_answers(start_cluster, fixture):
     cluster.start(1)
     recorded = json.loads((fixture / "data.json").read_text())
     token = recorded[0][0]["token"]
-    assert_recorded(cluster, recorded)
+    assert_opens(cluster, recorded, fixture)
     rebuild(cluster, token)
     eventually(lambda: cluster.request("GET", "/readyz").status == 200, "the node to be ready")
-    assert_sessions_wait_for_their_level(cluster, token)
+    assert_takes_sessions(cluster, token)
     tallyhost("upgrade", "finish", *access_to(cluster, token))
     assert_goes_on(cluster, recorded)
-    assert_sessions_wait_for_their_level(cluster, token)
+    assert_takes_sessions(cluster, token)
     assert "damaged" not in cluster.log(1)
 
 
@@ -119,7 +131,6 @@ def assert_restores(start_cluster, fixture, *source, restores=1):
     for token in admin["tokens"][-restores:]:
         cluster.cli("token", "revoke", "admin", token["id"])
     token = recorded[0][0]["token"]
-    assert_recorded(cluster, [each for each in recorded if not runs_the_service(each[0])])
-    assert cluster.call("risk/summary", ALL_TIME, token=token).json()["reason"] == "needs_rebuild"
+    assert_opens(cluster, recorded, fixture)
     rebuild(cluster, token)
     assert_goes_on(cluster, recorded)

@@ -121,8 +121,8 @@ def test_the_old_program_says_why_it_no_longer_runs(start_cluster: StartCluster)
 def test_a_node_that_skips_a_level_beside_running_ones_changes_nothing(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
-    """The cluster is at level 2, which the next program has left behind."""
-    with tarfile.open(FIXTURES / "release-0.8.0.tar.xz") as archive:
+    """The cluster is at level 3, which the next program has left behind."""
+    with tarfile.open(FIXTURES / "release-0.9.0.tar.xz") as archive:
         archive.extractall(tmp_path, filter="tar")
     token = json.loads((tmp_path / "data.json").read_text())[0][0]["token"]
     cluster = start_cluster(partitions=4)
@@ -143,4 +143,4 @@ def test_a_node_that_skips_a_level_beside_running_ones_changes_nothing(
         assert "too new" in cluster.log(node).splitlines()[-1]
         cluster.start(node)
         eventually(lambda node=node: cluster.request("GET", "/readyz", node=node).status == 200, "the node to be ready")
-        assert cluster.status(node)["level"] == 2
+        assert cluster.status(node)["level"] == 3

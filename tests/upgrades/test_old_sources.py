@@ -17,7 +17,6 @@ def test_a_deletion_of_an_old_source_leaves_no_row(start_cluster: StartCluster, 
     """The fixture is a folder of 0.7.0 with the source `till`, of whose two rows one brought its numbers."""
     cluster, token = upgrade(start_cluster, tmp_path, "own-numbers")
     access = ("--url", cluster.url(1), "--token", token)
-    assert "upgrade finish" in tallyhost("table", "delete", "sales", "--source=till", *access, check=False).stderr
     eventually(lambda: tallyhost("upgrade", "finish", *access, check=False).returncode == 0)
     assert "--rows" in tallyhost("table", "delete", "sales", "--source=till", *access, check=False).stderr
 

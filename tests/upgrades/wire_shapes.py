@@ -27,7 +27,9 @@ RETIRED = {
         "slices::Record",
         "slices::Slice",
         "query::GroupPlan",  # It never left its coordinator.
-    )
+    ),
+    # What only nodes of 0.8.0 sent, and the recipes of their caches.
+    4: ("of_0_8::", "Refusing", "message 303", "message 320", "message 401"),
 }
 RENAMED = {
     3: {

@@ -13,7 +13,6 @@
 namespace th::cluster {
 namespace {
 
-constexpr Level kLendingLevel = 3;
 constexpr Duration kBetweenLooks = 25ms;
 constexpr Duration kBetweenIdleLooks = 250ms;
 // 50 ms. With 12 ms, the scans and cold pages of real traffic kept 30 leaders a second moving among 300 hosts.
@@ -68,8 +67,7 @@ void Lender::on_leader_change(GroupId group, LeaderHint hint) {
 
 bool Lender::may_lend() const {
   const double busy_percent = 100 * (strain_.calls() + strain_.stopped());
-  return context_.env.level >= kLendingLevel && strain_.calls() > 0 &&
-         busy_percent >= static_cast<double>(context_.env.limits.balance_above_percent);
+  return strain_.calls() > 0 && busy_percent >= static_cast<double>(context_.env.limits.balance_above_percent);
 }
 
 void Lender::look(Instant due) {

@@ -8,7 +8,6 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "shard/host/changed_columns.h"
-#include "shard/host/peers_of_0_8.h"
 #include "shard/run/find_program.h"
 #include "shard/run/stage_run.h"
 
@@ -74,7 +73,6 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
   meter_.watch({[this] { return scheduler_.busy(); }, [this] { return scheduler_.busy_with_calls(); },
                 [this] { return scheduler_.queueing_delay(); }});
-  of_0_8::serve_peers(bus);
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 

@@ -12,7 +12,7 @@ struct PurgeSums {
 };
 
 // Has a node make those sums of a stage that it keeps for the table which the stage is to replace. The reply says
-// whether to wait and ask again. From kStagingLevel on.
+// whether to wait and ask again.
 struct PrepareSwap {
   static constexpr MessageKind kKind{307, Lane::calls};
   using Reply = bool;

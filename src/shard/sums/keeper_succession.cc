@@ -2,8 +2,6 @@
 
 #include "base/check.h"
 #include "base/limits.h"
-#include "shard/run/find_program.h"
-#include "shard/run/stage_run.h"
 
 namespace th::sums {
 namespace {
@@ -27,19 +25,6 @@ bool Succession::prepare_swap(TableId table, const TableInfo& stage) {
     prepare(heirs_of_swap(*menus_.menu(), artifacts_, table, stage), [is_preparing] { *is_preparing = false; });
   }
   return *is_preparing;
-}
-
-void Succession::inherit(std::vector<Job> jobs) {
-  is_inheriting_ = true;
-  std::vector<Heir> heirs;
-  for (const Job& job : jobs) {
-    auto program = find_program(artifacts_, job);
-    if (program && can_reuse(*program, job))
-      heirs.push_back({std::make_shared<const MenuItem>(), job, std::move(program), /*has_same_tallies=*/false});
-  }
-  if (heirs.size() == jobs.size() || env_.loop.now() >= started_ + env_.limits.sums_patience / 3)
-    return prepare(std::move(heirs), [this] { is_inheriting_ = false; });
-  env_.loop.start_timer(kBetweenLooks, [this, jobs = std::move(jobs)]() mutable { inherit(std::move(jobs)); });
 }
 
 void Succession::prepare(std::vector<Heir> heirs, Task done) {

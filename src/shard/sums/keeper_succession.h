@@ -5,7 +5,7 @@
 
 namespace th::sums {
 
-// Holds a deploy, a swap or an upgraded node back until the partitions that this node leads have the sums that calls
+// Holds a deploy or a swap back until the partitions that this node leads have the sums that calls
 // will then ask for, or its patience ends. Loop thread only.
 class Succession {
  public:
@@ -15,9 +15,6 @@ class Succession {
   // Call it again and again. Returns whether to wait.
   bool prepare_swap(TableId table, const TableInfo& stage);
   void forget_stage(TableId stage) { stages_.erase(stage); }
-  // Once, after the start: these are what release 0.8.0 kept being asked.
-  void inherit(std::vector<Job> jobs);
-  bool is_inheriting() const { return is_inheriting_; }
 
  private:
   void prepare(std::vector<Heir> heirs, Task done);
@@ -27,8 +24,6 @@ class Succession {
   Artifacts& artifacts_;
   MenuCopy& menus_;
   const Keeper& keeper_;
-  const Instant started_ = env_.loop.now();
-  bool is_inheriting_ = false;
   std::map<TableId, std::shared_ptr<bool>> stages_;  // Whether each is still being prepared.
 };
 

@@ -104,17 +104,6 @@ bool Menu::is_coarse(const SumsKey& key, const Limits& limits) const {
          found->second >= std::clamp(limits.block_rows / kBlockRowsForAFineItem, kLeastFineItems, kFineItems);
 }
 
-Menu Menu::with_layouts_of(const Menu& other) const {
-  Menu both = *this;
-  for (auto& [function, lists] : both.by_function_) {
-    for (auto& [filters, layouts] : lists.second) {
-      const Layouts& theirs = other.layouts_of({function, filters});
-      if (!theirs.empty() && theirs[0]->edition() != layouts[0]->edition()) layouts.push_back(theirs[0]);
-    }
-  }
-  return both;
-}
-
 Menu::Keys Menu::watched_by(const Digest& function) const {
   const auto found = by_function_.find(function);
   return found != by_function_.end() ? found->second.first : nullptr;

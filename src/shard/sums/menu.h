@@ -90,9 +90,6 @@ class Menu {
   Menu() = default;
   Menu(std::uint64_t number, std::vector<Item> items, std::vector<Keys> watched);
 
-  // The same edition, whose layouts are followed by the newest ones of the other.
-  Menu with_layouts_of(const Menu& other) const;
-
   Edition edition() const { return edition_; }
   // The principals take turns, each with its most useful first. A disk that lacks room for all goes by this order.
   const std::vector<Item>& items() const { return items_; }

@@ -73,7 +73,6 @@ MenuCopy::MenuCopy(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Dem
   bus.epochs().witness(file_.purged().next());
   counted_since_ = bus.epochs().now();
   items_gauge_.Set(static_cast<double>(menu_->items().size()));
-  if (!is_shared()) own_ = menu_;
   demand.set_menu(menu_);
   demand.on_wanted([this] { report_soon(kGather); });
   detour::serve<ReportUses>(bus, [this](NodeId /*hop*/, ReportUses report, Done<Menu::Edition> reply) {
@@ -95,7 +94,7 @@ std::shared_ptr<const Menu> MenuCopy::menu() const {
 
 bool MenuCopy::is_on() const { return env_.limits.partial_cache_bytes > 0; }
 
-bool MenuCopy::decides() const { return !is_shared() || replicas_.leads(kCatalogGroup); }
+bool MenuCopy::decides() const { return replicas_.leads(kCatalogGroup); }
 
 bool MenuCopy::is_settled() const { return latest_ && *latest_ <= menu_->edition() && !reporting_ && !report_due_; }
 
@@ -108,8 +107,6 @@ void MenuCopy::tick() {
   next_tick_.start(latest_ || env_.limits.partial_cache_bytes == 0 ? kBetweenTicks : kFirstTickAfter,
                    [this] { tick(); });
   file_.note_purge(*cluster_.catalog()->last_purge);
-  if (!is_shared()) own_until_ = env_.loop.now() + 4 * env_.limits.sums_patience;
-  if (env_.loop.now() > own_until_) own_ = nullptr;
   reports_listed_ = true;
   report_soon(0us);
   if (!decides()) return planner_.reset();
@@ -143,7 +140,6 @@ void MenuCopy::report() {
     if (*edition > menu_->edition()) fetch(std::nullopt);
     if (report_due_) report_soon(kGather);
   };
-  if (!is_shared()) return on_reply(take_report(std::move(sent)));
   cluster_.router().ask_leader(kCatalogGroup, sent, kAskTimeout, std::move(on_reply));
 }
 
@@ -157,8 +153,7 @@ Result<Menu::Edition> MenuCopy::take_report(ReportUses report) {
   // A node whose own limit is zero still decides for the others.
   if (!next_tick_.pending()) next_tick_.start(kBetweenTicks, [this] { tick(); });
   file_.note_purge(report.purged);
-  planner().take(std::move(report.uses), report.since, is_shared() ? count_hosts(*cluster_.catalog()) : 1,
-                 env_.loop.now());
+  planner().take(std::move(report.uses), report.since, count_hosts(*cluster_.catalog()), env_.loop.now());
   publish();
   return menu_->edition();
 }
@@ -180,7 +175,7 @@ void MenuCopy::publish() {
   std::optional<Menu> next = planner().take_changes(menu_->edition().number + 1);
   if (!next || next->edition().hash == menu_->edition().hash) return;
   adopt(std::make_shared<const Menu>(*std::move(next)));
-  if (next_announcement_.pending() || !is_shared()) return;
+  if (next_announcement_.pending()) return;
   next_announcement_.start(kGather, [this] {
     for (const auto& [node, info] : cluster_.catalog()->nodes) {
       if (node != env_.self && info.up()) bus_.send(node, MenuChanged{menu_->edition()});
@@ -217,10 +212,7 @@ MenuContent MenuCopy::content_for(const FetchMenu& request) const {
   return content;
 }
 
-// At the finish of an upgrade, a host goes on with its own watched keys until it has the sums of the shared ones.
 void MenuCopy::adopt(std::shared_ptr<const Menu> menu) {
-  if (own_ && is_shared()) menu = std::make_shared<const Menu>(menu->with_layouts_of(*own_));
-  if (!is_shared()) own_ = menu;
   {
     const std::lock_guard lock(mutex_);
     menu_ = std::move(menu);
@@ -237,7 +229,6 @@ void MenuCopy::purge(Done<> done) {
   bus_.epochs().witness(file_.purged().next());
   counted_since_ = bus_.epochs().now();
   demand_.clear();
-  if (is_shared()) own_ = nullptr;
   unreported_.clear();
   file_.erase(std::move(done));
 }

@@ -10,8 +10,7 @@ namespace th::sums {
 
 // This node's copy of the menu. The catalog's leader decides, from the uses that the nodes report, and tells them of
 // each new edition. Any node fetches an edition that is later than its own, the deciding node too. So a leader with an
-// old copy or none goes on from the best one that any node has. Until an upgrade from 0.8.0 is
-// finished, each node decides a menu of its own. Loop thread only, but for menu().
+// old copy or none goes on from the best one that any node has. Loop thread only, but for menu().
 class MenuCopy {
  public:
   // Blocks while it reads the copy of the last run.
@@ -26,7 +25,6 @@ class MenuCopy {
   // Whether the copy has been compared with the deciding node's, and takes account of all that this node has wanted.
   bool is_settled() const;
 
-  bool is_shared() const { return env_.level >= kStagingLevel; }
   bool decides() const;
   // On the node that decides. False if it is not taken.
   bool set_watched(Watched watched);
@@ -57,8 +55,6 @@ class MenuCopy {
   mutable std::mutex mutex_;  // For the next, which only the loop changes.
   std::shared_ptr<const Menu> menu_;
   std::vector<Task> listeners_;
-  std::shared_ptr<const Menu> own_;  // The last that it decided for itself alone, for a while. May be null.
-  Instant own_until_;
 
   std::optional<Menu::Edition> latest_;  // Of the deciding node, as last heard.
   bool fetching_ = false;

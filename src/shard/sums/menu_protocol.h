@@ -1,6 +1,6 @@
 #pragma once
 
-// What nodes say to each other about the menu, from kStagingLevel on.
+// What nodes say to each other about the menu.
 
 #include "shard/sums/menu_demand.h"
 

@@ -157,8 +157,7 @@ void TopAuditor::start(const Menu& menu, const SumsKey& key, TopAudit::Scope sco
   const Catalog& catalog = *cluster_.catalog();
   for (std::uint32_t number = 0; number < catalog.partitions; ++number) {
     const GroupId group = group_of(PartitionId(number));
-    if (!menu_.is_shared() && !versions_(PartitionId(number))) continue;
-    const NodeId leader = menu_.is_shared() ? cluster_.router().leader(group) : env_.self;
+    const NodeId leader = cluster_.router().leader(group);
     led[leader ? leader : catalog.placement[group.value].front()].emplace_back(number);
   }
   if (led.empty()) return;
