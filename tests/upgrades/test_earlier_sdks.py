@@ -1,4 +1,4 @@
-"""A service of an earlier SDK cannot be deployed, and one that came with old data runs no more until it is built again."""
+"""A service of an earlier SDK cannot be deployed, and one that came with old data needs a new build."""
 
 import subprocess
 from pathlib import Path
