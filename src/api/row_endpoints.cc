@@ -82,7 +82,8 @@ Result<std::optional<std::uint64_t>> number_in_header(const Exchange& exchange, 
 Result<Sender> sender_of(const Exchange& exchange) {
   if (exchange.request.header("tallyhost-rescues")) return command_is_too_old();
   return Sender{TH_TRY(number_in_header(exchange, kLossesHeader)), TH_TRY(number_in_header(exchange, kWriterHeader)),
-                TH_TRY(number_in_header(exchange, "tallyhost-table-version"))};
+                TH_TRY(number_in_header(exchange, "tallyhost-table-version")),
+                exchange.request.header(kUnaskedCopyHeader).has_value()};
 }
 
 Result<> insert_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::insert); }

@@ -193,8 +193,14 @@ class Applier {
     return written.rows() > 0 ? write_rows(std::move(written).finish(), writers) : Result<>();
   }
 
+  Result<rows::RowSet> screen(const EncodedRows& rows) {
+    return contents_.deleted.outdated(table_.shape(), user_.scope_of(command_), rows, *command_.erased, by_version_);
+  }
+
   Result<> erase_rows(const Bytes& encoded, bool by_version) {
     const EncodedRows keys = TH_TRY(table_.open_rows(encoded));
+    // A later row with such a key is a new one.
+    if (*command_.erased == ErasedRows::come_back) std::ignore = TH_TRY(screen(keys));
     const abi::Values none = no_keys(schema_);
     const WriteOutcome counts = by_version
                                     ? TH_TRY(contents_.deleted.erase(table_, user_.scope_of(command_), none, keys,
@@ -207,9 +213,7 @@ class Applier {
 
   Result<> write_rows(const Bytes& encoded, std::span<const RowChange* const> changes) {
     const EncodedRows batch = TH_TRY(table_.open_rows(encoded));
-    const rows::RowSet outdated =
-        by_version_ ? TH_TRY(contents_.deleted.outdated(table_.shape(), user_.scope_of(command_), batch))
-                    : rows::RowSet();
+    const rows::RowSet outdated = TH_TRY(screen(batch));
     const WriteOutcome counts = TH_TRY(table_.write(batch, OnConflict::replace, /*today_us=*/0, outdated));
     outcome_.counts.inserted += counts.inserted;
     outcome_.counts.replaced += counts.replaced;

@@ -36,6 +36,13 @@ struct SupersededRows {
   bool operator==(const SupersededRows&) const = default;
 };
 
+// What a mirror's source does about the rows that clients have deleted there. Where versions decide, it has no say.
+enum class ErasedRows : std::uint8_t {
+  unknown,    // The table is no mirror.
+  stay_out,   // This is a copy that nobody has asked for.
+  come_back,  // The source has changed them since, or the operator wants all its rows. They count as deleted no more.
+};
+
 struct WriteRows {
   WriteId write;
   TableId table;
@@ -59,6 +66,7 @@ struct WriteRows {
   Since<3, bool> counts_ties;          // See WriteOutcome::ties.
   // Schema::names_version, by which the rows were read. After a later one, they may be in the wrong columns.
   Since<3, std::uint64_t> names_version;
+  Since<4, ErasedRows> erased;
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -93,6 +101,7 @@ struct DeleteRows {
   Since<3, TableId> first_generation;  // and so are these.
   Since<3, std::uint64_t> catalog_version;
   Since<3, std::uint64_t> names_version;
+  Since<4, bool> of_mirror;  // DeletedVersions then remembers it for ever, with or without versions.
 };
 
 // An empty list of values of the partition column.
@@ -120,6 +129,7 @@ struct ApplyChanges {
   Since<3, bool> ends_in_transaction;  // See TransactionStep::goes_on.
   // Otherwise, the commit at which the whole batch ends. A partition that has nothing later serves reads again.
   Since<3, std::optional<FeedPosition>> whole_through;
+  Since<4, ErasedRows> erased;
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }

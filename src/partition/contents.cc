@@ -109,7 +109,8 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Writ
   }
   if (user.old_claims && write.on_conflict == OnConflict::replace)
     TH_TRY(user.old_claims->prolong(table.shape(), *batch));
-  const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.scope_of(write), *batch));
+  const rows::RowSet outdated =
+      TH_TRY(contents.deleted.outdated(table.shape(), user.scope_of(write), *batch, *write.erased));
   WriteOutcome outcome = TH_TRY(table.write(*batch, write.on_conflict, write.today_us, outdated));
   if (!*write.counts_ties) forget_ties(outcome);
   if (*write.has_no_source && outcome.inserted > 0) user.has_plain_rows = write.has_no_source;
@@ -150,9 +151,9 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
   const auto batch = open_keyed(table, erase.primary_keys);
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (user.old_claims) TH_TRY(user.old_claims->erase(table.shape(), erase.partition_keys, *batch));
-  if (!schema.version_by || erase.keep_us == 0)
+  if (!*erase.of_mirror && (!schema.version_by || erase.keep_us == 0))
     return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
-  const std::int64_t until_us = contents.writes.surely_after(erase.keep_us);
+  const std::int64_t until_us = contents.writes.surely_after(*erase.of_mirror ? kForEver : erase.keep_us);
   return Outcome(TH_TRY(contents.deleted.erase(table, user.scope_of(erase), erase.partition_keys, *batch, until_us)));
 }
 

@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "base/check.h"
 #include "base/codec.h"
 #include "base/hash.h"
 
@@ -58,18 +57,22 @@ Result<KeyHash> hash_of(const rows::Shape& shape, Scope scope, CellAt cell_at) {
 }
 
 Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, Scope scope, const RowBatch& batch) {
-  TH_CHECK(shape.version);
   std::vector<Versioned> rows;
   for (std::uint32_t index = 0; index < batch.rows(); ++index) {
     const std::span<const Value> row = batch.row(index);
     const KeyHash hash = TH_TRY(hash_of(shape, scope, [&](std::uint32_t position) { return row[position]; }));
-    rows.push_back({hash, version_in(row[*shape.version])});
+    rows.push_back({hash, shape.version ? version_in(row[*shape.version]) : Version()});
   }
   return rows;
 }
 
+Result<Version> version_at(rows::RowReader& reader, rows::Place place, std::optional<std::uint32_t> position) {
+  return position ? version_in(TH_TRY(reader.cell(place, *position))) : Version();
+}
+
 // The rows of the batch whose primary keys are stored, with the stored value at `position`.
-Result<std::vector<Found>> find_versions(rows::Table& table, const RowBatch& batch, std::uint32_t position) {
+Result<std::vector<Found>> find_versions(rows::Table& table, const RowBatch& batch,
+                                         std::optional<std::uint32_t> position) {
   std::vector<Found> found;
   if (table.unused()) return found;
   const std::vector<rows::Match> matches = TH_TRY(rows::find_rows(table.version(), *table.locators(), batch));
@@ -78,7 +81,7 @@ Result<std::vector<Found>> find_versions(rows::Table& table, const RowBatch& bat
   }
   std::ranges::sort(found, {}, &Found::place);
   rows::RowReader reader(table.version());
-  for (Found& one : found) one.version = version_in(TH_TRY(reader.cell(one.place, position)));
+  for (Found& one : found) one.version = TH_TRY(version_at(reader, one.place, position));
   return found;
 }
 
@@ -116,8 +119,6 @@ std::shared_ptr<const rows::Shape> DeletedVersions::shape(rows::Shapes& shapes) 
 Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
                                             const EncodedRows& primary_keys, std::int64_t until_us) {
   const rows::Shape& shape = table.shape();
-  TH_CHECK(shape.version);
-  const std::uint32_t version_position = *shape.version;
   WriteOutcome outcome;
   std::vector<Versioned> deleted;
 
@@ -126,13 +127,13 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
   for (const rows::Place place : places) {
     const KeyHash hash =
         TH_TRY(hash_of(shape, scope, [&](std::uint32_t position) { return reader.cell(place, position); }));
-    deleted.push_back({hash, version_in(TH_TRY(reader.cell(place, version_position)))});
+    deleted.push_back({hash, TH_TRY(version_at(reader, place, shape.version))});
   }
 
   const auto add_named = [&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     const std::vector<Versioned> named = TH_TRY(versions_of(shape, scope, slice));
     std::ranges::copy_if(named, std::back_inserter(deleted), [](const auto& row) { return row.version.has_value(); });
-    for (const Found& stored : TH_TRY(find_versions(table, slice, version_position))) {
+    for (const Found& stored : TH_TRY(find_versions(table, slice, shape.version))) {
       const auto& [hash, version] = named[stored.index];
       if (version && stored.version > version) {
         ++outcome.stale;
@@ -155,15 +156,22 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
   return outcome;
 }
 
-Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows) {
+Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows,
+                                               ErasedRows erased, bool by_version) {
+  if (by_version && shape.version) erased = ErasedRows::stay_out;
   rows::RowSet outdated;
-  if (!shape.version || empty()) return outdated;
+  if (erased == ErasedRows::unknown || empty()) return outdated;
   const auto mark = [&](const RowBatch& slice, std::uint32_t first) -> Result<> {
     const std::vector<Versioned> written = TH_TRY(versions_of(shape, scope, slice));
+    std::vector<rows::Place> forgotten;
     for (const Found& deleted : TH_TRY(find_deletes(versions_, written))) {
-      if (written[deleted.index].version <= deleted.version)
+      if (erased == ErasedRows::come_back) {
+        forgotten.push_back(deleted.place);
+      } else if (written[deleted.index].version <= deleted.version) {
         outdated.add(first + static_cast<std::uint32_t>(deleted.index));
+      }
     }
+    if (!forgotten.empty()) versions_.kill(std::move(forgotten));
     return {};
   };
   TH_TRY(rows.for_each_slice(mark));

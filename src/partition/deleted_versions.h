@@ -1,5 +1,6 @@
 #pragma once
 
+#include "partition/commands.h"
 #include "rows/table/table.h"
 
 namespace th {
@@ -10,6 +11,8 @@ namespace th {
 // They are the rows of one table of the partition's own: a hash of the primary key, the version, and the time on the
 // clock of WriteMemory until which they last. So they lie in blocks, and replicas forget them at the same entry.
 // The hash covers a Scope, so a version outlasts a swap of its table, but no truncation.
+//
+// A mirror without versions keeps its clients' deletes here too, with a null for the version. See ErasedRows.
 class DeletedVersions {
  public:
   enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
@@ -22,12 +25,14 @@ class DeletedVersions {
 
   explicit DeletedVersions(rows::Table versions) : versions_(std::move(versions)) {}
 
-  // As Table::erase(), for a table with a version_by. A row of `primary_keys` that has a version spares a stored row
-  // with a greater one, and counts as stale. Without one, the stored row's version is kept.
+  // As Table::erase(). A row of `primary_keys` that has a version spares a stored row with a greater one, and counts as
+  // stale. Without one, the stored row's version is kept.
   Result<WriteOutcome> erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
                              const EncodedRows& primary_keys, std::int64_t until_us);
-  // Those of a write's rows that are no newer than a delete of their key.
-  Result<rows::RowSet> outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows);
+  // Those of a write's rows that are no newer than a delete of their key. Where no versions decide, `erased` does, and
+  // the deletes of rows that come back are forgotten.
+  Result<rows::RowSet> outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows,
+                                ErasedRows erased = ErasedRows::unknown, bool by_version = true);
   Result<> expire(std::int64_t clock_us);
 
   bool empty() const { return versions_.version().live_rows() == 0; }

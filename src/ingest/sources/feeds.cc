@@ -42,7 +42,8 @@ std::optional<FeedPosition> last_commit_of(const FeedRequest& request) {
 }
 
 // What the commands for all partitions have in common.
-ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const FeedRequest& request, Duration keep) {
+ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const Sender& sender,
+                         const FeedRequest& request, Duration keep) {
   ApplyChanges share{.table = table.id,
                      .ticket = request.advance.ticket,
                      .era = request.advance.state.era,
@@ -54,6 +55,7 @@ ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const F
   share.first_generation.set(catalog.level, table.first_generation());
   share.ends_in_transaction.set(catalog.level, *request.transaction_step == TransactionStep::goes_on);
   share.whole_through.set(catalog.level, last_commit_of(request));
+  share.erased.set(catalog.level, erased_rows_of(table, sender));
   return share;
 }
 
@@ -127,9 +129,9 @@ Result<Feeds::Plan> Feeds::Plan::make(const Catalog& catalog, TableId id, Sender
     TH_TRY(check_writer(catalog, *name, *table, sender));
     losses = catalog.losses();
   }
-  return Plan{
-      use_sources(catalog.level, id, catalog.partitions, request.advance, {}, losses),
-      TH_TRY(split_batch(table->schema, catalog.partitions, request, empty_share(catalog, *table, request, keep)))};
+  return Plan{use_sources(catalog.level, id, catalog.partitions, request.advance, {}, losses),
+              TH_TRY(split_batch(table->schema, catalog.partitions, request,
+                                 empty_share(catalog, *table, sender, request, keep)))};
 }
 
 void Feeds::apply(TableId table, std::optional<std::uint64_t> version, const Sender& sender, Bytes body,

@@ -9,6 +9,8 @@ namespace th {
 inline constexpr const char* kLossesHeader = "tallyhost-losses";
 // The writer of a mirror names itself, as hash_of_source_name() in decimal.
 inline constexpr const char* kWriterHeader = "tallyhost-writer";
+// That writer fills a stage that nobody has asked for. See ErasedRows.
+inline constexpr const char* kUnaskedCopyHeader = "tallyhost-unasked-copy";
 
 // The encoded body of POST /v1/tables/{name}/turns, whose answer is an encoded std::uint64_t.
 struct TurnRequest {

@@ -4,6 +4,11 @@
 
 namespace th {
 
+ErasedRows erased_rows_of(const TableInfo& table, const Sender& sender) {
+  if (table.mirror->empty()) return ErasedRows::unknown;
+  return sender.copies_unasked ? ErasedRows::stay_out : ErasedRows::come_back;
+}
+
 Result<> check_sender(const Catalog& catalog, const Sender& sender) {
   if (!sender.losses) return {};
   TH_TRY(check_staging_level(catalog.level));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "catalog/catalog.h"
-#include "partition/source_record.h"
+#include "partition/commands.h"
 
 // Whose rows a table takes, by one copy of the catalog. Deletes are always served. Each refusal is Code::conflict, and
 // names the way on.
@@ -12,7 +12,10 @@ struct Sender {
   std::optional<std::uint64_t> losses;         // See kLossesHeader.
   std::optional<std::uint64_t> writer;         // See kWriterHeader.
   std::optional<std::uint64_t> table_version;  // By which it has checked its rows.
+  bool copies_unasked = false;                 // See kUnaskedCopyHeader.
 };
+
+ErasedRows erased_rows_of(const TableInfo& table, const Sender& sender);
 
 // For every request of a command. It needs level 3, and ends once nodes are declared lost.
 Result<> check_sender(const Catalog& catalog, const Sender& sender);

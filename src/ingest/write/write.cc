@@ -224,12 +224,16 @@ PartitionCommand Write::complete(Command command) const {
   }
   if constexpr (std::is_same_v<Command, DeleteRows>) {
     command.catalog_version.set(level_, catalog_version_);
+    // A copy gives rows without a key other numbers.
+    command.of_mirror.set(level_, !table_->mirror->empty() && !numbering_columns(table_->schema));
   } else {
     command.catalog_version = catalog_version_;
     command.counts_ties.set(level_, true);
     // Release 0.8.0 goes by it, and may have the table until the upgrade is finished.
     command.has_no_source.set(level_, level_ < kStagingLevel);
   }
+  if constexpr (std::is_same_v<Command, WriteRows>)
+    command.erased.set(level_, erased_rows_of(*table_, request_.sender));
   return command;
 }
 
