@@ -48,6 +48,7 @@ Result<> get_table(ApiParts& /*parts*/, Exchange& exchange) {
   };
   tell("Tallyhost-Table-Version", table->version);
   tell("Tallyhost-Table-Id", table->id.value);
+  tell("Tallyhost-First-Generation", table->first_generation().value);
   tell("Tallyhost-Level", catalog.level);
   tell("Tallyhost-Losses", catalog.losses());
   tell("Tallyhost-Closed", catalog.is_closed_to_sources(*table) ? 1 : 0);

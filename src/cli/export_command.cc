@@ -6,11 +6,8 @@
 #include "cli/cluster_view.h"
 #include "cli/commands.h"
 #include "cli/export/copier.h"
-#include "cli/export/where.h"
-#include "cli/load/file_options.h"
 #include "cli/load/progress.h"
 #include "rows/column/history.h"
-#include "sandbox/time_zones.h"
 
 namespace th {
 namespace {
@@ -35,16 +32,6 @@ Result<FileFormat> format_of(const ExportOptions& options) {
   if (options.format == "csv") return options.verbatim ? FileFormat::verbatim_csv : FileFormat::csv;
   if (options.verbatim) return fail(Code::bad_request, "usage", "--verbatim is for --format=csv");
   return options.format == "ndjson" ? FileFormat::ndjson : FileFormat::parquet;
-}
-
-Result<Condition> condition_of(const ExportOptions& options, const Schema& schema) {
-  if (options.where.empty()) return {};
-  load::Query query;
-  if (!options.timezone.empty()) query["timezone"] = options.timezone;
-  Result<Condition> condition =
-      exports::parse_where(options.where, schema, TH_TRY(parse_read_options(query, find_system_zone)));
-  if (!condition) return load::explain("--where", false, condition.error());
-  return condition;
 }
 
 Result<> copy_all(exports::Work& work, const ExportOptions& options) {
@@ -76,7 +63,8 @@ Result<> run_export(const ExportOptions& options) {
   const load::RemoteTable table = TH_TRY(load::RemoteTable::open(client, options.table));
   const Schema schema = present_columns(table.schema());
   exports::Destination destination(options.destination, schema, format);
-  Condition condition = TH_TRY(condition_of(options, table.schema()));
+  const exports::Selection selection{options.table, table.first_generation(), options.where, options.timezone};
+  Condition condition = TH_TRY(selection.condition(table.schema()));
   const auto partitions = static_cast<std::uint32_t>(TH_TRY(view_cluster(client, load::kPatience)).partitions);
   exports::Work work{table, std::move(condition), partitions, destination};
   TH_TRY(exports::Copier(work, std::move(client)).check_right());
@@ -85,7 +73,9 @@ Result<> run_export(const ExportOptions& options) {
     return fail(copied.error().code, copied.error().reason, "{}. The export in {} is unfinished", copied.error().detail,
                 options.destination);
   }
-  const auto [files, rows, size_bytes] = TH_TRY(destination.finish(options.table, options.where));
+  const exports::Manifest manifest = TH_TRY(destination.finish(selection));
+  const std::size_t files = manifest.files.size();
+  const auto [rows, size_bytes] = manifest.total();
   fmt::print("{}: {} rows in {} {}, {:.1f} MB ({:.1f} s)\n", options.table, rows, files, files == 1 ? "file" : "files",
              static_cast<double>(size_bytes) / 1e6,
              std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count());

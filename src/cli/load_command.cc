@@ -155,6 +155,9 @@ void add_load_command(CLI::App& app) {
   load::Loading& loading = options->loading;
   CLI::Option* replace =
       command.add_flag("--replace", options->replace, "The files' rows take the place of all the table's, in one step");
+  command
+      .add_flag("--undo-changes", loading.undoes_changes, "With --replace: go back to an outdated export of the table")
+      ->needs(replace);
   command.add_option("--schema", options->schema, "With --replace: the table gets this schema in the same step")
       ->type_name("FILE")
       ->check(not_empty());

@@ -90,7 +90,9 @@ struct FileOrigin {
 // How a file's rows were read and stored, where the rest of its record does not show that.
 struct LoadFacts {
   bool skipped = false;  // Rows before the position may have given way to stored ones with other values.
-  // Not zero if the file has values that are not stored, in columns that came after their rows.
+  // Not zero if the file has values that are not stored, in columns that came after their rows. It is kShiftedRows if
+  // the table now takes rows that it had rejected, so that the stored ones have other numbers than a new reading gives.
+  static constexpr std::uint64_t kShiftedRows = 2;
   std::uint64_t unstored_hash = 0;
   bool notes_own_numbers = false;    // Otherwise `half_numbered` misses a row that brought both numbers.
   std::uint64_t unpacked_bytes = 0;  // Of a packed text, like the next.
@@ -145,6 +147,9 @@ struct SourceRecord {
 
   // Otherwise its rows have keys, which alone decide what is stored.
   bool numbers_rows() const { return ticket.id != 0 && !feed; }
+  // A new schema gives its rows other hashes. Until its file is read again, only its bytes tell it.
+  void forget_hashes() { columns = first_row = hash = 0; }
+  bool has_only_bytes() const { return columns == 0 && rows > 0; }
   // Whether rows of the version that its file has last replaced may still be stored. They go before the position moves.
   bool is_correcting() const { return !facts->replaced.empty() && position == 0; }
   bool operator==(const SourceRecord&) const = default;

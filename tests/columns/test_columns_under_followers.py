@@ -10,7 +10,7 @@ from fees import alter, drop, refusal, rename
 from harness import Cluster
 from pairs import NOTED, Pair
 from pairs import server as server
-from servers import Kafka, Postgres, following
+from servers import Kafka, Postgres, catches_up, following
 from small_tables import create
 
 
@@ -63,3 +63,22 @@ def test_a_topic_must_ignore_a_dropped_column(cluster: Cluster, tmp_path: Path) 
         with following(cluster, table, url, "--copy-again", "--schema", tmp_path / "schema.json") as follower:
             follower.await_following()
             assert sorted(table_rows(cluster, table)) == [(1, 1, 1, "one"), (2, 1, 2, "two")]
+
+
+def test_a_column_stays_bound_to_its_field_of_postgres(cluster: Cluster, server: Postgres, tmp_path: Path) -> None:
+    definition = "create table $ (id int, account int, step int, note text, other int, primary key (account, id))"
+    pair = Pair(cluster, server, definition=f"{definition}; insert into $ values (1, 1, 1, 'one', 10)")
+    with pair.follow() as follower:
+        follower.await_following()
+        drop(cluster, pair.name, "note").ok()
+        assert refusal(rename(cluster, pair.name, "step", "note")) == (409, "breaks_follower")
+        rename(cluster, pair.name, "step", "other").ok()
+        pair.run("alter table $ rename step to stage; insert into $ values (2, 1, 2, 'two', 20)")
+        assert catches_up(cluster, pair.name, follower), follower.said()
+        assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 1), (2, 1, 2)]
+    schema = {**MOVING, "columns": [*MOVING["columns"][:2], {"name": "other", "type": "string"}]}
+    (tmp_path / "schema.json").write_text(json.dumps(schema))
+    for flags in [], ["--schema", tmp_path / "schema.json"]:
+        with pair.follow("--copy-again", *flags) as follower:
+            follower.await_following()
+        assert sorted(int(row[2]) for row in table_rows(cluster, pair.name)) == [1, 2]

@@ -1,11 +1,9 @@
 #include "cli/export/destination.h"
 
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
 #include "base/contains.h"
 #include "cli/export/file_writers.h"
-#include "ingest/formats/schema_json.h"
 #include "os/net/secret.h"
 #include "os/store/external_store.h"
 
@@ -65,28 +63,16 @@ Result<> Destination::remove(std::span<const std::string> names) {
   return {};
 }
 
-Result<Destination::Totals> Destination::finish(const std::string& table, const std::string& where) {
-  using Json = nlohmann::ordered_json;
+Result<Manifest> Destination::finish(Selection selection) {
   if (files_.empty()) std::ignore = TH_TRY(write({}));  // So that a reader finds the columns.
   std::vector<std::string> found = TH_TRY(entries_of(*store_));
   std::erase(found, marker_name(format_));
   if (!std::ranges::equal(found, files_, {}, {}, [](const auto& file) { return file.first; }))
     return fail(Code::conflict, "not_empty", "something else has changed {} meanwhile, so it stays unfinished", place_);
-  Totals totals;
-  Json files = Json::array();
-  for (const auto& [name, file] : files_) {
-    files.push_back({{"name", name}, {"rows", file.rows}, {"size_bytes", file.size_bytes}});
-    totals = {totals.files + 1, totals.rows + file.rows, totals.size_bytes + file.size_bytes};
-  }
-  const Json manifest{{"format", 1},
-                      {"table", table},
-                      {"where", where.empty() ? Json() : Json(where)},
-                      {"schema", Json::parse(schema_to_json(schema_))},
-                      {"rows", totals.rows},
-                      {"files", std::move(files)}};
-  TH_TRY(store_->put(kManifest, manifest.dump(1) + "\n"));
+  Manifest manifest{std::move(selection), files_};
+  TH_TRY(store_->put(kManifest, manifest.text(schema_)));
   TH_TRY(store_->remove(marker_name(format_)));
-  return totals;
+  return manifest;
 }
 
 }  // namespace th::exports

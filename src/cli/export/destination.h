@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "cli/export/layout.h"
+#include "cli/export/manifest.h"
 #include "env/object_store.h"
 #include "ingest/read/row_page.h"
 
@@ -11,12 +12,6 @@ namespace th::exports {
 // The folder of one export, and the files that it has so far. Safe from any thread.
 class Destination {
  public:
-  struct Totals {
-    std::uint64_t files = 0;
-    std::uint64_t rows = 0;
-    std::uint64_t size_bytes = 0;
-  };
-
   // The schema outlives it.
   Destination(std::string place, const Schema& schema, FileFormat format);
 
@@ -26,14 +21,9 @@ class Destination {
   Result<std::vector<std::string>> write(std::span<const PackedRows> parts);
   Result<> remove(std::span<const std::string> names);
   // Lists the files in the manifest, and takes the mark away.
-  Result<Totals> finish(const std::string& table, const std::string& where);
+  Result<Manifest> finish(Selection selection);
 
  private:
-  struct File {
-    std::uint64_t rows = 0;
-    std::uint64_t size_bytes = 0;
-  };
-
   const std::string place_;
   const Schema& schema_;
   const FileFormat format_;
@@ -41,7 +31,7 @@ class Destination {
   std::shared_ptr<ObjectStore> store_;
 
   std::mutex mutex_;  // Guards what follows.
-  std::map<std::string, File> files_;
+  std::map<std::string, Manifest::File> files_;
   std::uint64_t last_number_ = 0;
 };
 

@@ -60,6 +60,7 @@ class DeltaFollower {
 
   Result<> update() {
     const fs::file_time_type time = time_of_log();
+    TH_TRY(follower_.save(follower_.state()));  // It fails if the new commits may be for other columns.
     const load::DeltaUpdate update = TH_TRY(plan());
     is_waiting_ = update.is_copy() && Clock::now() < next_copy_;
     if (is_waiting_) return {};

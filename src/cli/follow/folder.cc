@@ -13,6 +13,7 @@
 #include "cli/load/delta_mirror.h"
 #include "cli/load/lake_tables.h"
 #include "cli/load/progress.h"
+#include "cli/load/realignment.h"
 #include "cli/printing.h"
 
 namespace th::follow {
@@ -228,9 +229,9 @@ class Folder {
     };
     std::vector<load::NamedFile> files =
         TH_TRY(check_files(follower_.client(), follower_.table(), reading_, paths, check_next));
-    // No row is bad for a column that the table has gained meanwhile. A save fails with kTableAltered then.
-    if (!all_good || std::ranges::any_of(files, [](const auto& named) { return named.file.has_bad_rows(); }))
-      TH_TRY(follower_.save(state_));
+    // The files may have been written for a change of columns. A save fails with kTableAltered then.
+    TH_TRY(follower_.save(state_));
+    TH_TRY(realign_records(follower_.client(), follower_.table(), files));
     if (!files.empty()) TH_TRY(send(read, files));
     return all_good;
   }
@@ -363,8 +364,9 @@ class Folder {
       if (is_being_written(checked)) return std::nullopt;
       return TH_TRY(std::move(checked));
     };
-    const std::vector<load::NamedFile> files =
+    std::vector<load::NamedFile> files =
         TH_TRY(check_files(follower_.client(), follower_.table(), reading_, {&file.path, 1}, check_one));
+    TH_TRY(realign_records(follower_.client(), follower_.table(), files));
     return files.empty() ? Applied() : find_applied(files.front());
   }
 

@@ -236,6 +236,7 @@ Result<Follower> Follower::begin_copy() {
 Result<> Follower::swap(Follower stage) {
   std::optional<load::Replacement> replacement = std::exchange(stage.stage_, std::nullopt);
   TH_CHECK(replacement.has_value());
+  stage.table_.set_unasked_copy(false);
   successor_ = std::make_unique<Follower>(std::move(stage));
   TH_TRY(replacement->swap(client_));
   become_successor();
@@ -280,6 +281,11 @@ Result<> Follower::save(FeedState state) {
   return {};
 }
 
+bool Follower::has_been_altered() {
+  const Result<load::RemoteTable> now = load::RemoteTable::open(client_, table_.name());
+  return now && now->id() == table_.id() && now->version() > table_.version();
+}
+
 Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
   std::string told;
   for (Duration pause = kShortestRetryPause; !stopping; pause = std::min(2 * pause, kLongestRetryPause)) {
@@ -290,7 +296,7 @@ Result<> Follower::keep_trying(const std::function<Result<>()>& session) {
     if (outcome) outcome = save(state_);
     if (outcome) outcome = session();
     if (outcome) break;
-    if (outcome.error().reason == kTableAltered) {
+    if (outcome.error().reason == kTableAltered || (!may_pass(outcome.error()) && has_been_altered())) {
       state_.current_us = current_us_;  // Nothing says that a new column is current too.
       continue;
     }

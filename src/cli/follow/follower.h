@@ -43,6 +43,8 @@ class Follower {
   bool is_old_feed() const;
   // A new feed counts as copying from its first save on.
   void begin_with_a_copy() { state_.copying = !state_.has_been_whole(); }
+  // For the follower of a stage, until its swap.
+  void leave_out_erased_rows() { table_.set_unasked_copy(true); }
   // The next request saves this note before it stores any row.
   void set_note(Bytes note) { state_.note = std::move(note); }
 
@@ -92,6 +94,8 @@ class Follower {
   // While a copy is owed, it has the schema of that.
   Result<load::RemoteTable> open_table();
   Result<> read_table_again();
+  // Since it was read. Then no error is final, as it may rest on the old definition.
+  bool has_been_altered();
   void become_successor();
   Result<> check_not_ended_earlier();
 

@@ -17,9 +17,9 @@ PgColumns PgColumns::match(const Schema& schema, const PgLook& look, const PgNum
   std::vector<std::uint32_t> in_key;
   for (std::size_t position = 0; const Column& column : schema.columns) {
     std::optional<PgLook::Column>& theirs = matched.theirs[position++];
-    if (const auto number = earlier.find(column.id); !theirs && !column.is_hole() && number != earlier.end()) {
-      const auto renamed = std::ranges::find(look.columns, number->second, &PgLook::Column::number);
-      if (renamed != look.columns.end()) theirs = *renamed;
+    if (const auto number = earlier.find(column.id); !column.is_hole() && number != earlier.end()) {
+      const auto bound = std::ranges::find(look.columns, number->second, &PgLook::Column::number);
+      if (bound != look.columns.end()) theirs = *bound;
     }
     if (theirs && contains(schema.primary_key, column.id)) in_key.push_back(theirs->number);
   }

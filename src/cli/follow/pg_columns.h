@@ -11,8 +11,8 @@ using PgNumbers = std::map<ColumnId, std::uint32_t>;
 
 // Which column of the source fills each column of the table.
 struct PgColumns {
-  // It goes by names, and an exact one goes before a loose one. A column whose name the source lacks keeps its
-  // `earlier` number, as one of the two has been renamed.
+  // A column keeps its `earlier` number for as long as the source has that, however either is renamed. The others go by
+  // their names, and an exact one goes before a loose one.
   static PgColumns match(const Schema& schema, const PgLook& look, const PgNumbers& earlier);
 
   PgNumbers numbers(const Schema& schema) const;

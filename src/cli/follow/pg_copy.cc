@@ -17,14 +17,14 @@ std::string select_from(const PgLook& look, const PgColumns& columns) {
 
 // Gives the columns to copy, unless the source is unfit or the copy would erase what it has lost.
 Result<PgColumns> check_source(const PgLook& look, const Schema& schema, const ReadOptions& reading,
-                               const PgMirror* earlier) {
+                               const PgMirror* earlier, const PgNumbers& bound) {
   if (earlier != nullptr) {
     if (look.server_start != earlier->server_start) return server_restarted();
     if (const Result<> verdict = judge_look(earlier->catalog, look, schema);
         !verdict && verdict.error().reason != kNeedsCopy)
       return std::unexpected(verdict.error());
   }
-  PgColumns columns = PgColumns::match(schema, look, earlier != nullptr ? earlier->catalog.numbers : PgNumbers());
+  PgColumns columns = PgColumns::match(schema, look, bound);
   TH_TRY(check_fit(look, schema, columns, reading));
   return columns;
 }
@@ -35,12 +35,12 @@ class Copy {
   Copy(Follower& stage, const PgSession& session, const PgMirror* earlier, Lsn position)
       : stage_(stage), session_(session), connection_(session.connection), earlier_(earlier), position_(position) {}
 
-  Result<> fill(PgFeed feed, const std::string& publication) {
+  Result<> fill(PgFeed feed, const std::string& publication, const PgNumbers& bound) {
     mirror_.slot = session_.slots.name_for(stage_.table().id().value);
     mirror_.publication = publication.empty() ? mirror_.slot : publication;
     if (publication.empty()) TH_TRY(session_.slots.publish(session_.table, mirror_.slot));
     const PgLook look = TH_TRY(take_snapshot());
-    const PgColumns columns = TH_TRY(check_source(look, stage_.table().schema(), session_.reading, earlier_));
+    const PgColumns columns = TH_TRY(check_source(look, stage_.table().schema(), session_.reading, earlier_, bound));
     TH_TRY(session_.table.check_publication(connection_, mirror_.publication));
     mirror_.catalog = PgCatalogHash::of(look, stage_.table().schema(), columns);
     mirror_.server_start = look.server_start;
@@ -49,7 +49,8 @@ class Copy {
     state.positions = {FeedPosition()};
     state.copying = true;
     TH_TRY(stage_.save(std::move(state)));
-    ChangeSink sink(stage_, /*by_version=*/false, [](std::uint32_t /*lane*/, FeedPosition position) {
+    // Each key comes once, so versions only keep out the rows that were deleted here.
+    ChangeSink sink(stage_, /*by_version=*/true, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
     });
     TH_TRY(copy_checked(look, columns, sink));
@@ -156,17 +157,36 @@ Result<> drop_try(Follower& follower, const PgFeed& feed) {
 
 }  // namespace
 
+Result<PgNumbers> bound_numbers(Follower& follower, const std::string& system, std::uint32_t table) {
+  const PgNote note = TH_TRY(PgNote::of(follower.state()));
+  const std::optional<PgMirror> mirror = TH_TRY(note.read_feed()).mirror;
+  if (!follower.has_mirror() || !mirror || note.system != system || mirror->catalog.table != table) return {};
+  if (follower.table().planned_schema().empty()) return mirror->catalog.numbers;
+  // A new schema gives a column of another type another id.
+  const auto stored = TH_TRY(load::RemoteTable::open(follower.client(), follower.table().name()));
+  PgNumbers numbers;
+  for (const auto& [id, number] : mirror->catalog.numbers) {
+    const Column* const before = stored.schema().find(id);
+    const Column* const after =
+        before != nullptr && !before->is_hole() ? follower.table().schema().find(before->name) : nullptr;
+    if (after != nullptr) numbers[after->id] = number;
+  }
+  return numbers;
+}
+
 Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& feed, bool is_asked_for) {
   const PgMirror* const earlier = is_asked_for || !feed.mirror ? nullptr : &*feed.mirror;
   const std::string publication = choose_publication(follower.options(), earlier);
   const PgLook look = TH_TRY(TH_TRY(PgCatalog::open(session.connection, session.table, publication)).look());
-  std::ignore = TH_TRY(check_source(look, follower.table().schema(), session.reading, earlier));
+  const PgNumbers bound = TH_TRY(bound_numbers(follower, session.system, look.table));
+  std::ignore = TH_TRY(check_source(look, follower.table().schema(), session.reading, earlier, bound));
   Follower stage = TH_TRY(follower.begin_copy());
+  if (earlier != nullptr) stage.leave_out_erased_rows();
   TH_TRY(session.slots.drop_others(feed.slot()));  // No earlier stage can be swapped in any more.
   // The old slot is only there to prove the server's history, should that restart during the copy.
   if (!TH_TRY(session.slots.has_room())) TH_TRY(session.slots.drop_others(""));
   const Lsn position = earlier != nullptr ? follower.state().positions.at(0).major : 0;
-  const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication);
+  const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication, bound);
   if (filled) return follower.swap(std::move(stage));
   if (!filled.error().retryable()) std::ignore = drop_try(follower, feed);
   return filled;

@@ -17,6 +17,9 @@ struct PgSession {
   const ReadOptions& reading;
 };
 
+// The columns there that fill those of the follower's schema, if it mirrors this very table.
+Result<PgNumbers> bound_numbers(Follower& follower, const std::string& system, std::uint32_t table);
+
 // Copies the table into a stage, with a new slot whose log starts at the very moment of the copy, and swaps that in.
 // The next session drops the slot of the table's last generation.
 //

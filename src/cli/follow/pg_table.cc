@@ -126,10 +126,10 @@ Result<> check_fit(const PgLook& look, const Schema& schema, const PgColumns& co
 }
 
 Result<> PgTable::check_start(PgConnection& connection, const PgLook& look, const Schema& schema,
-                              const ReadOptions& options) const {
+                              const ReadOptions& options, const PgNumbers& bound) const {
   if (TH_TRY(connection.run("SHOW wal_level")).at(0).at(0) != "logical")
     return unfit("PostgreSQL keeps no log of changes. Run ALTER SYSTEM SET wal_level = logical, and restart it");
-  const auto columns = PgColumns::match(schema, look, {});
+  const auto columns = PgColumns::match(schema, look, bound);
   TH_TRY(check_log_has_values(look, schema, columns, options));
   if (!options.ignore_unknown_columns) TH_TRY(check_misspellings(look, schema, columns));
   TH_TRY(check_fit(look, schema, columns, options));

@@ -13,8 +13,8 @@ struct PgTable {
   static Result<PgTable> find(PgConnection& connection, const std::string& name, std::uint32_t known = 0);
 
   // For a copy that the user has asked for. It also refuses what could only stop the follower later.
-  Result<> check_start(PgConnection& connection, const PgLook& look, const Schema& schema,
-                       const ReadOptions& options) const;
+  Result<> check_start(PgConnection& connection, const PgLook& look, const Schema& schema, const ReadOptions& options,
+                       const PgNumbers& bound) const;
   // Refuses a table whose updates any publication would stop.
   Result<> check_publishable(PgConnection& connection) const;
   // Refuses one that leaves out any change of the table.

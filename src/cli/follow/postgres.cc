@@ -160,7 +160,9 @@ Result<> check_start(Follower& follower, PgConnection& connection, const PgTable
     return broken_off("{} has no record of a copy", follower.name());
   }
   const PgLook look = TH_TRY(TH_TRY(PgCatalog::open(connection, table, "")).look());
-  TH_TRY(table.check_start(connection, look, follower.table().schema(), reading));
+  const std::string system = TH_TRY(connection.run("IDENTIFY_SYSTEM")).at(0).at(0);
+  const PgNumbers bound = TH_TRY(bound_numbers(follower, system, look.table));
+  TH_TRY(table.check_start(connection, look, follower.table().schema(), reading, bound));
   return follower.check_may_copy();
 }
 

@@ -60,7 +60,7 @@ class CheckedFile {
   bool has_unfinished_end() const { return end_.is_unfinished; }
   // Whether --last-line=skip has left a line out.
   bool skips_a_line() const { return end_.is_unfinished && !reading_.follows; }
-  bool has_bad_rows() const { return !bad_rows_.empty(); }
+  bool sifts() const { return reading_.sifts; }
   std::vector<BadRow> take_bad_rows() { return std::exchange(bad_rows_, {}); }
 
   struct Part {
@@ -82,8 +82,10 @@ class CheckedFile {
   Result<bool> needs_options_of(const SourceRecord& source) const;
   // Whether it begins with the very bytes from which the source's rows were read.
   Result<bool> has_bytes_of(const SourceRecord& source) const;
-  // The beginnings of its unpacked text that have these sizes. This and the next are in loaded_text.cc.
+  // The beginnings of its unpacked text that have these sizes. This and the next two are in loaded_text.cc.
   Result<TextStarts> text_starts(std::set<std::uint64_t> sizes_bytes) const;
+  // The rows that such a beginning gives now. Nothing if it has no such beginning, or that ends within a row.
+  Result<std::optional<RowRun>> rows_of_text(TextSum text, bool ends_in_a_row) const;
   // Whether the file of its name still begins with all bytes that were checked, of which check_rest() sees only a few.
   bool is_intact() const;
   const FileBytes& bytes() const { return bytes_; }

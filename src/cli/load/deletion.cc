@@ -2,6 +2,7 @@
 
 #include "base/limits.h"
 #include "cli/load/file_sender.h"
+#include "cli/load/realignment.h"
 #include "cli/load/whole_file.h"
 #include "cli/settling.h"
 
@@ -76,6 +77,8 @@ Result<Deleted> delete_numbered(Client& client, const RemoteTable& table, const 
   TH_TRY(table.begin_deletion(client, *source));
   Sent sent = send_files(table, sending, std::array{OpenFile{&named.file, source}});
   TH_TRY(sent.outcome);
+  if (source->facts->unstored_hash == LoadFacts::kShiftedRows)
+    sent.totals.counts["deleted"] += TH_TRY(table.delete_rows_of(client, *source));
   TH_TRY(forget(client, table, {*source}));
   return Deleted{adopted + sent.totals.counts["deleted"], sent.totals.counts["stale"]};
 }
@@ -119,8 +122,9 @@ Result<Deleted> delete_file(const ClientOptions& cluster, const std::string& tab
                             const std::string& path) {
   Client client = TH_TRY(Client::open(cluster));
   const RemoteTable table = TH_TRY(RemoteTable::open_to_write(client, table_name));
-  const std::vector<NamedFile> files =
+  std::vector<NamedFile> files =
       TH_TRY(check_files(client, table, {.file = options, .purpose = Purpose::erase}, {&path, 1}));
+  if (files.front().file.numbered()) TH_TRY(realign_records(client, table, files));
   const NamedFile& named = files.front();
   SourceRecords related = TH_TRY(find_related(client, table, files));
   std::erase_if(related,

@@ -6,6 +6,8 @@
 #include "cli/load/progress.h"
 #include "cli/load/replacement.h"
 #include "cli/printing.h"
+#include "ingest/sources/column_changes.h"
+#include "rows/column/history.h"
 
 namespace th::load {
 namespace {
@@ -18,11 +20,12 @@ SourceRecord record_of(const std::string& root, const DeltaPosition& position, c
   SourceRecord record{.name = position_name(root),
                       .options = loading.reading.file.recorded(),
                       .columns = static_cast<std::uint32_t>(schema.columns.size())};
-  record.options["delta_table"] = position.table_id;
+  record.options[kDeltaOption] = position.table_id;
   record.options["delta_version"] = std::to_string(position.version);
   record.options["delta_commit"] = std::to_string(position.commit_hash);
   if (position.base) record.options["delta_base"] = std::to_string(*position.base);
   if (loading.reading.file.folders != "ignore") record.options.erase("folders");
+  if (last_change(schema) != 0) record.options["delta_columns"] = std::to_string(last_change(schema));
   if (loading.reading.sifts) record.options["rejects"] = "true";
   return record;
 }
@@ -34,8 +37,8 @@ std::optional<DeltaPosition> position_in(const SourceRecord& record) {
     return value;
   };
   const std::optional<std::uint64_t> version = number("delta_version");
-  if (!version || !record.options.contains("delta_table")) return std::nullopt;
-  return DeltaPosition{record.options.at("delta_table"), *version, number("delta_commit").value_or(0),
+  if (!version || !record.options.contains(kDeltaOption)) return std::nullopt;
+  return DeltaPosition{record.options.at(kDeltaOption), *version, number("delta_commit").value_or(0),
                        number("delta_base")};
 }
 
@@ -77,6 +80,15 @@ Result<DeltaFiles> read_records(Client& client, const RemoteTable& table, const 
   }
   facts.loaded_are_live = is_finished.empty();
   return unsent;
+}
+
+// Where rows expire, their number says nothing.
+Result<bool> lacks_numbered_rows(Client& client, const RemoteTable& table) {
+  if (!numbering_columns(table.schema()) || table.schema().retention_s > 0) return false;
+  std::uint64_t loaded = 0;
+  for (const SourceRecord& record : TH_TRY(table.all_sources(client)))
+    loaded += record.numbers_rows() ? record.position : 0;
+  return TH_TRY(table.count_rows(client, loaded)) < loaded;
 }
 
 constexpr std::string_view kNoOrder =
@@ -125,12 +137,15 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   } else {
     facts.has_rows = !copy_again && TH_TRY(table.has_rows(client));
   }
+  if (facts.held && plan_delta(facts) == DeltaStep::copy)
+    facts.lacks_numbered_rows = TH_TRY(lacks_numbered_rows(client, table));
   const Result<DeltaStep> step = plan_delta(facts);
   if (!step) return explain(root, false, step.error());
 
   DeltaUpdate update;
   update.root_ = root;
   update.step_ = *step;
+  update.is_asked_for_ = !facts.held;
   update.position_ = {snapshot.table_id, snapshot.version, TH_TRY(hash_of_commit(root, snapshot.version))};
   if (*step == DeltaStep::load_appended) update.position_.base = facts.held.value_or(DeltaPosition()).base;
   if (*step != DeltaStep::copy) {
@@ -144,6 +159,7 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
 
 Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFile& see) const {
   table.write_as(mirror_name(root_));
+  table.set_unasked_copy(is_copy() && !is_asked_for_);
   std::vector<NamedFile> files = TH_TRY(check_files(client, table, loading_.reading, paths_));
 
   const SourceRecord begun = record_of(root_, position_, loading_, table.schema());

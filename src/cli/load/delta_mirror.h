@@ -30,6 +30,7 @@ class DeltaUpdate {
   std::string root_;
   Loading loading_;
   std::vector<std::string> paths_;  // To send.
+  bool is_asked_for_ = false;
   DeltaStep step_ = DeltaStep::copy;
   std::optional<SourceRecord> record_;  // Of the position before. A stage has none.
   DeltaPosition position_;              // While the files are sent.

@@ -37,6 +37,9 @@ Result<DeltaStep> plan_delta(const DeltaFacts& facts) {
   if (facts.reads_alike && held.base && facts.only_appended) return DeltaStep::load_appended;
   if (facts.reads_alike && may_load_live(facts, held)) return DeltaStep::load_live;
   if (facts.was_restored) return stop("source_gap", "it has been restored to an earlier version");
+  if (facts.lacks_numbered_rows)
+    return stop("erased_rows",
+                "it needs a new copy, and that would bring back rows without a key that were deleted here");
   return DeltaStep::copy;
 }
 

@@ -29,6 +29,9 @@ struct DeltaFacts {
   bool is_closed = false;   // By a rescue.
   bool reads_alike = true;  // The options and the table's columns are those of the last load.
 
+  bool lacks_numbered_rows =
+      false;  // Clients have deleted rows without a key, which a copy could not tell from others.
+
   // Of the Delta table.
   std::string table_id;
   std::uint64_t version = 0;

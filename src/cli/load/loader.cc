@@ -1,6 +1,8 @@
 #include "cli/load/loader.h"
 
 #include "cli/load/progress.h"
+#include "cli/load/realignment.h"
+#include "cli/load/refill.h"
 #include "cli/load/replacement.h"
 
 namespace th::load {
@@ -64,9 +66,6 @@ Sent load_checked(Client& client, const RemoteTable& table, const Loading& loadi
   const Result<std::vector<OpenFile>> opened = loader.open(files);
   return opened ? loader.send(*opened) : Sent{.outcome = std::unexpected(opened.error())};
 }
-
-// Rows with keys have no id, so the partitions know those that they took by a random generation.
-std::uint64_t random_generation() { return new_ticket().id / 2 + UINT32_MAX + 1; }
 
 }  // namespace
 
@@ -155,6 +154,10 @@ class Loader::Draft {
       record.ticket = loader_.table_->next_ticket(record.ticket);
     if (plan.action == load_again) record.facts.set(kLevel, &LoadFacts::replaced, {});
     record.position = plan.passed_rows;
+    if (record.facts->unstored_hash == LoadFacts::kShiftedRows) {
+      file.describe(record);
+      return {};
+    }
 
     // Rows that are sent again have their stored versions, and so replace nothing.
     const bool has_versions = static_cast<bool>(loader_.table_->schema().version_by);
@@ -178,6 +181,14 @@ class Loader::Draft {
     const bool is_unchanged = seen.match.same_text_rows == seen.rows && seen.match.reads_alike;
     if (!is_unchanged || record.origin.is_left_out())
       record.origin.set(kLevel, {.modified_ns = std::max<std::int64_t>(named.file.snapshot().modified_ns(), 1)});
+    const bool lacks_values = plan.passed_rows > 0 && (seen.match.has_new_values || record.facts->unstored_hash != 0);
+    if (lacks_values && !choices_.follows) {
+      print_note(
+          fmt::format("{}: its loaded rows have values in a new column. To store those, load it with "
+                      "--on-conflict=fill, which brings deleted rows back",
+                      title_of(named.file.path())));
+    }
+    record.facts.set(kLevel, &LoadFacts::unstored_hash, lacks_values ? 1U : 0U);
     named.file.describe(record);
     if (plan.passed_rows > 0 && !seen.match.reads_alike) record.bytes.end = kMixedReading;
     if (plan.action != load_rest || record.ticket.generation <= UINT32_MAX)
@@ -236,7 +247,8 @@ Result<const SourceRecords*> Loader::read_otherwise() {
   if (read_otherwise_) return &*read_otherwise_;
   SourceRecords others = TH_TRY(table_->all_sources(*client_));
   std::erase_if(others, [options = loading_.reading.file.recorded()](const SourceRecord& other) {
-    return other.feed || other.copy_of || (give_same_values(other.options, options) && !other.is_correcting());
+    return other.feed || other.copy_of ||
+           (give_same_values(other.options, options) && !other.is_correcting() && !other.has_only_bytes());
   });
   return &read_otherwise_.emplace(std::move(others));
 }
@@ -272,7 +284,8 @@ Sent load_files(Client& client, const RemoteTable& table, const Loading& loading
   auto files = check_all(client, table, loading.reading, paths, /*needs_all_rows=*/loading.choices.resend);
   if (!files && files.error().detail.ends_with("the input is empty"))
     files.error().detail += "; if its writer may not have begun, give --last-line=skip";
-  return files ? load_checked(client, table, loading, *files) : Sent{.outcome = std::unexpected(files.error())};
+  const Result<> aligned = files ? realign_records(client, table, *files) : std::unexpected(files.error());
+  return aligned ? load_checked(client, table, loading, *files) : Sent{.outcome = aligned};
 }
 
 // Other writers are shut out only once the files are known to be sound.
@@ -281,8 +294,12 @@ Sent replace_rows(Client& client, const RemoteTable& table, const Loading& loadi
   const Result<Totals> totals = [&]() -> Result<Totals> {
     std::vector<NamedFile> files = TH_TRY(check_all(client, table, loading.reading, paths, /*needs_all_rows=*/true));
     for (NamedFile& named : files) named.earlier.reset();
+    const std::optional<Refill> refill =
+        loading.undoes_changes ? std::nullopt : TH_TRY(Refill::find(client, table, paths));
     Replacement replacement = TH_TRY(Replacement::begin(client, table));
-    const Sent sent = load_checked(client, replacement.table(), loading, files);
+    if (refill) TH_TRY(refill->check_unchanged(client, loading));
+    Sent sent = load_checked(client, replacement.table(), loading, files);
+    if (sent.outcome && refill) sent.outcome = refill->carry_records(client, replacement.table());
     if (!sent.outcome) return std::unexpected(replacement.explain(sent.outcome.error()));
     if (Result<> tied = check_ties(sent.totals); !tied) {
       tied.error().detail += ". The table keeps its old rows";

@@ -9,7 +9,8 @@ struct Loading {
   ClientOptions client;
   Reading reading;
   Choices choices;
-  unsigned jobs = 8;  // Requests at a time, where their order does not count.
+  bool undoes_changes = false;  // A replacement takes the table's own export like any other files. See Refill.
+  unsigned jobs = 8;            // Requests at a time, where their order does not count.
 };
 
 // Checks all files, and only then sends their new rows to the table, which may be a stage. If a file is refused,
@@ -39,8 +40,8 @@ class Loader {
   const RemoteTable* table_;
   Loading loading_;
   std::optional<TableStanding> standing_;
-  // The sources that no first row finds, as they have other options than this command or an unfinished correction. A
-  // follower meets new files too often to list them for each.
+  // The sources that no first row finds, as they have other options than this command, an unfinished correction or an
+  // earlier schema. A follower meets new files too often to list them for each.
   std::optional<SourceRecords> read_otherwise_;
 };
 

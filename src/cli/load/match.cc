@@ -3,12 +3,6 @@
 namespace th::load {
 namespace {
 
-// Level 1 kept only the packed bytes of a packed file.
-TextSum text_of(const SourceRecord& record) {
-  const TextSum unpacked{record.facts->unpacked_bytes, record.facts->unpacked_crc};
-  return unpacked.size_bytes > 0 ? unpacked : sum_of(record.bytes);
-}
-
 // The hash of rows with keys covers only those, so the text must show that their values are equal.
 Result<std::uint64_t> same_text_rows(const CheckedFile& file, const SourceRecord& record) {
   const TextSum text = text_of(record);
@@ -21,22 +15,32 @@ Result<std::uint64_t> same_text_rows(const CheckedFile& file, const SourceRecord
 }
 
 // Whether the text of the loaded rows gives the values that it gave then.
-Result<bool> reads_alike(const CheckedFile& file, const SourceRecord& record) {
+bool reads_alike(const CheckedFile& file, const SourceRecord& record) {
   SourceRecord now;
   file.describe(now);
   if (!give_same_values(now.options, record.options)) return false;
   // That has a hash of its folders' values, unless they give no column, as after the drop of their last.
   const bool has_lost_folders = !now.bytes.end && std::ranges::any_of(file.schema().columns, &Column::is_hole);
-  if (record.bytes.size_bytes > 0 && now.bytes.end != record.bytes.end && !has_lost_folders) return false;
-  if (record.columns >= now.columns) return true;
+  const bool has_gained_folders = !record.bytes.end && record.columns < now.columns;
+  return record.bytes.size_bytes == 0 || now.bytes.end == record.bytes.end || has_lost_folders || has_gained_folders;
+}
+
+Result<bool> has_new_values(const CheckedFile& file, const SourceRecord& record) {
+  if (record.columns >= file.schema().columns.size()) return false;
   bool are_null = true;
   TH_TRY(file.visit(0, record.rows, [&](const ReadRow& row) {
     for (const Value& value : row.as_read.subspan(record.columns)) are_null = are_null && value == Value();
   }));
-  return are_null;
+  return !are_null;
 }
 
 }  // namespace
+
+// Level 1 kept only the packed bytes of a packed file.
+TextSum text_of(const SourceRecord& record) {
+  const TextSum unpacked{record.facts->unpacked_bytes, record.facts->unpacked_crc};
+  return unpacked.size_bytes > 0 ? unpacked : sum_of(record.bytes);
+}
 
 Result<Match> match_of(const CheckedFile& file, const SourceRecord& record) {
   using enum Match::Kind;
@@ -47,7 +51,7 @@ Result<Match> match_of(const CheckedFile& file, const SourceRecord& record) {
   }
   if (record.numbers_rows()) return Match{begins};
   const std::uint64_t rows = TH_TRY(same_text_rows(file, record));
-  return Match{begins, rows, rows > 0 && TH_TRY(reads_alike(file, record))};
+  return Match{begins, rows, rows > 0 && reads_alike(file, record), rows > 0 && TH_TRY(has_new_values(file, record))};
 }
 
 Result<std::uint64_t> rows_known(const NamedFile& named) {

@@ -6,6 +6,9 @@
 // What a file's content says about a record. Each of these may read the file again.
 namespace th::load {
 
+// That from which its rows were read, unpacked.
+TextSum text_of(const SourceRecord& record);
+
 Result<Match> match_of(const CheckedFile& file, const SourceRecord& record);
 
 // How many of its first rows have been stored under its name with the same text, by its `earlier` record.

@@ -32,5 +32,7 @@ Result<SourceRecord> find_named(Client& client, const RemoteTable& table, const 
 
 // The first ticket of a source whose rows have no key.
 SourceTicket new_ticket();
+// Rows with keys have no id, so the partitions know those that they took by this.
+inline std::uint64_t random_generation() { return new_ticket().id / 2 + UINT32_MAX + 1; }
 
 }  // namespace th::load

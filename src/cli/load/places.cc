@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <unistd.h>
 
-#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/contains.h"
@@ -60,22 +59,15 @@ std::uint64_t size_of(const std::string& path, const Found& found) {
 Result<> check_export(const std::string& folder, const std::vector<std::string>& names, const Found& found) {
   if (std::ranges::any_of(names, exports::is_marker)) return unfinished(folder);
   if (!contains(names, exports::kManifest)) return {};
-  const std::string path = folder + exports::kManifest;
-  const Bytes text = TH_TRY(read_whole(path));
-  try {
-    for (const nlohmann::json manifest = nlohmann::json::parse(text); const auto& file : manifest.at("files")) {
-      const std::string name = file.at("name");
-      if (!std::ranges::binary_search(names, name))
-        return fail(Code::conflict, "unfinished_export", "the export in {} lacks {}", folder, printable(name));
-      const std::uint64_t written_bytes = file.at("size_bytes");
-      if (const std::uint64_t size_bytes = size_of(folder + name, found); size_bytes != written_bytes) {
-        return fail(Code::conflict, "unfinished_export",
-                    "{}{} has {} bytes, and its export wrote {}. Copy it again, or if you have edited it, remove {}",
-                    folder, printable(name), size_bytes, written_bytes, path);
-      }
+  for (const exports::Manifest manifest = TH_TRY(read_manifest(folder)); const auto& [name, file] : manifest.files) {
+    if (!std::ranges::binary_search(names, name))
+      return fail(Code::conflict, "unfinished_export", "the export in {} lacks {}", folder, printable(name));
+    if (const std::uint64_t size_bytes = size_of(folder + name, found); size_bytes != file.size_bytes) {
+      return fail(
+          Code::conflict, "unfinished_export",
+          "{0}{1} has {2} bytes, and its export wrote {3}. Copy it again, or if you have edited it, remove {0}{4}",
+          folder, printable(name), size_bytes, file.size_bytes, exports::kManifest);
     }
-  } catch (const nlohmann::json::exception&) {
-    return fail(Code::conflict, "unfinished_export", "{} is damaged, so the export may lack files", path);
   }
   return {};
 }
@@ -131,6 +123,13 @@ Result<> search(std::string folder, const std::vector<std::string>& names, Found
 }
 
 }  // namespace
+
+Result<exports::Manifest> read_manifest(const std::string& folder) {
+  const std::string path = folder + exports::kManifest;
+  std::optional<exports::Manifest> manifest = exports::Manifest::parse(TH_TRY(read_whole(path)));
+  if (manifest) return *std::move(manifest);
+  return fail(Code::conflict, "unfinished_export", "{} is damaged, so the export may lack files", path);
+}
 
 Result<bool> has_object(const std::string& path) {
   const auto object = TH_TRY(open_object_store(folder_of(path)))->open(name_in(path));

@@ -3,6 +3,7 @@
 #include <optional>
 #include <span>
 
+#include "cli/export/manifest.h"
 #include "os/disk/posix_files.h"
 #include "os/store/external_store.h"
 
@@ -28,5 +29,8 @@ Result<std::vector<std::string>> expand_folders(std::span<const std::string> pat
 Result<bool> has_object(const std::string& path);
 // The same for a path that may be a local one. What S3 forbids is not there.
 Result<bool> is_there(const std::string& path);
+
+// That of the export in this folder, whose path ends in a slash.
+Result<exports::Manifest> read_manifest(const std::string& folder);
 
 }  // namespace th::load

@@ -55,6 +55,9 @@ class Planner {
   Result<Plan> plan_numbered(const SourceRecord& record) const {
     switch (file_.match.kind) {
       case begins:
+        if (choices_.resend && record.facts->unstored_hash == LoadFacts::kShiftedRows)
+          return refuse("the table now takes rows of it that were rejected, so the others would be stored twice. {0}",
+                        correction());
         return choices_.resend ? Plan{load_again, record.adopted_rows} : Plan{load_rest, record.position};
       case other_options:
         return refuse(

@@ -51,6 +51,7 @@ struct Match {
   // Where rows have keys: so many of the record's have the same text, and whether that gives the same values.
   std::uint64_t same_text_rows = 0;
   bool reads_alike = false;
+  bool has_new_values = false;  // Beside those, in columns that the table has gained since.
 };
 
 // All that is known of a file.

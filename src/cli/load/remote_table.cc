@@ -58,6 +58,8 @@ Result<RemoteTable> RemoteTable::open(Client& client, const std::string& name) {
   TH_TRY(validate(table.schema_));
   table.stored_columns_ = static_cast<std::uint32_t>(table.schema_.columns.size());
   TH_TRY(read_header(response, "tallyhost-table-id", table.id_.value));
+  table.first_generation_ = table.id_;
+  TH_TRY(read_header(response, "tallyhost-first-generation", table.first_generation_.value));
   TH_TRY(read_header(response, "tallyhost-level", table.level_));
   TH_TRY(read_header(response, kLossesHeader, table.losses_));
   TableId stage;
@@ -116,6 +118,7 @@ HttpRequest RemoteTable::request(const char* method, std::string_view path) cons
   if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
   request.headers.emplace_back(kLossesHeader, std::to_string(losses_));
   if (!writer_.empty()) request.headers.emplace_back(kWriterHeader, std::to_string(hash_of_source_name(writer_)));
+  if (is_unasked_copy_) request.headers.emplace_back(kUnaskedCopyHeader, "1");
   return request;
 }
 
@@ -146,16 +149,19 @@ Result<Answer> RemoteTable::ask(Client& client, std::string_view path, Bytes req
       TH_TRY(client.send_retrying(post(path, "application/octet-stream", std::move(request)), patience)));
 }
 
-Result<bool> RemoteTable::has_rows(Client& client) const {
+Result<bool> RemoteTable::has_rows(Client& client) const { return TH_TRY(count_rows(client, 1)) > 0; }
+
+Result<std::uint64_t> RemoteTable::count_rows(Client& client, std::uint64_t enough) const {
+  std::uint64_t rows = 0;
   SweepSource request;
   request.counts_all.set(kLevel, true);
-  for (std::optional next = PartitionId(0); next;) {
+  for (std::optional next = PartitionId(0); next && rows < enough;) {
     request.partition = *next;
     const Swept swept = TH_TRY(ask<Swept>(client, "sweeps", encode(request)));
-    if (swept.rows > 0) return true;
+    rows += swept.rows;
     next = swept.next;
   }
-  return false;
+  return rows;
 }
 
 Result<std::uint64_t> RemoteTable::draw_turn(Client& client, bool raises) const {

@@ -32,11 +32,15 @@ class RemoteTable {
   RemoteTable stage(TableId id, const std::string& mirror) const;
   // From now on, its requests are those of that mirror's source.
   void write_as(const std::string& mirror) { writer_ = mirror; }
+  // Whether its rows are those of a copy that nobody has asked for, which leaves out what clients have deleted.
+  void set_unasked_copy(bool is_one) { is_unasked_copy_ = is_one; }
   // Takes its present definition. No other thread may use it meanwhile.
   Result<> read_again(Client& client);
 
   const std::string& name() const { return name_; }
   TableId id() const { return id_; }
+  // The id that it had before any replacement.
+  TableId first_generation() const { return first_generation_; }
   const Schema& schema() const { return schema_; }
   // What a FeedRequest to this table must name.
   std::uint32_t stored_columns() const { return stored_columns_; }
@@ -66,6 +70,8 @@ class RemoteTable {
   Result<> reopen(Client& client) const;
   // It needs only the right to write.
   Result<bool> has_rows(Client& client) const;
+  // Likewise. It stops counting once it has enough.
+  Result<std::uint64_t> count_rows(Client& client, std::uint64_t enough) const;
   // See Turn.
   Result<std::uint64_t> draw_turn(Client& client, bool raises) const;
 
@@ -105,10 +111,12 @@ class RemoteTable {
   std::uint32_t stored_columns_ = 0;
   std::string planned_;  // Empty unless `schema_` differs from the table's.
   TableId id_;
+  TableId first_generation_;
   Level level_ = kFirstLevel;
   std::optional<std::string> version_;
   std::uint64_t losses_ = 0;
   bool is_closed_ = false;
+  bool is_unasked_copy_ = false;
   std::string mirror_;
   std::string writer_;
   std::optional<TableId> stage_id_;

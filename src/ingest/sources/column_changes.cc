@@ -16,6 +16,15 @@ std::string describe(const ReadingChange& change) {
   return fmt::format("to allow nulls in '{}'", change.nullable_text);
 }
 
+// A column stays bound to its field of the source, which may still have that name too.
+Result<> check_binding(const ReadingChange& change, const std::string& table, std::string_view source) {
+  if (change.taken_name.empty() || change.is_added_again) return {};
+  return fail(Code::conflict, "breaks_follower",
+              "{} would let the follower of {} store the values of one column of {} in another. Choose another name, "
+              "or first end it with --end",
+              describe(change), source, table);
+}
+
 Result<> check_feed(const ReadingChange& change, const std::string& table, const SourceRecord& source) {
   if (!change.dropped.empty() && !source.options.contains(kIgnoringOption)) {
     return fail(Code::conflict, "breaks_follower",
@@ -23,17 +32,13 @@ Result<> check_feed(const ReadingChange& change, const std::string& table, const
                 "--unknown-columns=ignore, or end it with --end",
                 describe(change), source.name);
   }
-  if (change.taken_name.empty() || change.is_taken_from_a_hole) return {};
-  return fail(Code::conflict, "breaks_follower",
-              "{} would let the follower of {} store the values of one column of {} in another. Choose another name, "
-              "or first end it with --end",
-              describe(change), source.name, table);
+  return check_binding(change, table, source.name);
 }
 
 }  // namespace
 
 ReadingChange ReadingChange::between(const Schema& now, const Schema& next) {
-  ReadingChange change{.is_taken_from_a_hole = true};
+  ReadingChange change{.is_added_again = true};
   for (const Column& column : next.columns) {
     const Column* const old = now.find(column.id);
     if (old != nullptr && !old->is_hole() && column.is_hole()) change.dropped = old->name;
@@ -44,7 +49,7 @@ ReadingChange ReadingChange::between(const Schema& now, const Schema& next) {
     for (const Column& other : now.columns) {
       if (other.id == column.id || !has_had_name(other, column.name)) continue;
       change.taken_name = column.name;
-      change.is_taken_from_a_hole &= other.is_hole();
+      change.is_added_again &= old == nullptr && other.is_hole();
     }
   }
   return change;
@@ -53,6 +58,7 @@ ReadingChange ReadingChange::between(const Schema& now, const Schema& next) {
 // Of rows that have a key, a file's record knows only that.
 Result<> check_source_goes_on(const ReadingChange& change, const std::string& table, const SourceRecord& source) {
   if (source.feed) return check_feed(change, table, source);
+  if (source.options.contains(kDeltaOption)) return check_binding(change, table, source.name);
   if (!source.numbers_rows() || !change.concerns_sources()) return {};
   return fail(
       Code::conflict, "breaks_record",

@@ -7,6 +7,8 @@ namespace th {
 
 // A follower's record has this option if the follower leaves out the fields that the table lacks.
 inline constexpr const char* kIgnoringOption = "unknown_columns";
+// The record of a Delta table's position has this one.
+inline constexpr const char* kDeltaOption = "delta_table";
 
 // What a change of columns in place does to the reading of files and messages, which nobody can alter. A former name
 // still finds its column, and a wider column takes what it took. So only three things can break a source.
@@ -16,9 +18,9 @@ struct ReadingChange {
 
   // Names of columns, or empty.
   std::string dropped;
-  std::string taken_name;             // It has meant another column,
-  bool is_taken_from_a_hole = false;  // which has been dropped.
-  std::string nullable_text;          // An empty field has been a text there, and would be a null.
+  std::string taken_name;       // It has meant another column,
+  bool is_added_again = false;  // which has been dropped, and now means a new one.
+  std::string nullable_text;    // An empty field has been a text there, and would be a null.
 };
 
 // Code::conflict, naming the source and the way on, if the change would break it.

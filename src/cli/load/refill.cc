@@ -1,0 +1,153 @@
+#include "cli/load/refill.h"
+
+#include <absl/time/clock.h>
+
+#include <future>
+
+#include "cli/cluster_view.h"
+#include "cli/export/copier.h"
+#include "cli/load/places.h"
+#include "rows/column/history.h"
+
+namespace th::load {
+namespace {
+
+// Each restart of a node may cost one.
+constexpr int kMostAttempts = 30;
+
+std::unexpected<Error> has_changed(const std::string& table, const std::string& folder) {
+  return fail(Code::conflict, "outdated_export",
+              "rows of table {} have changed since the export in {}, and this replacement would undo that. Stop its "
+              "writers, and export it again. To go back to the export and forget the table's sources, give "
+              "--undo-changes. Nothing was changed",
+              table, folder);
+}
+
+Result<> add_file(const Schema& schema, const std::string& path, RowSums& sums) {
+  Reading reading;
+  reading.file.read["unknown_columns"] = "ignore";  // Those that have been dropped since.
+  reading.file.folders = "ignore";
+  reading.file.live_files = true;
+  const CheckedFile file = TH_TRY(CheckedFile::check(schema, reading, path));
+  std::vector<Value> present;
+  return file.visit(0, file.rows(), [&](const ReadRow& row) {
+    present.clear();
+    for (std::size_t at = 0; at < schema.columns.size(); ++at)
+      if (!schema.columns[at].is_hole()) present.push_back(row.values[at]);
+    sums.add(present);
+  });
+}
+
+Result<RowSums> sum_partition(Client& client, const RemoteTable& table, PageRequest request, RowSums sums) {
+  const Schema present = present_columns(table.schema());
+  std::vector<Value> values(present.columns.size());
+  while (true) {
+    const auto [pin, page] = TH_TRY(exports::read_page(client, table, request));
+    for (const PackedRows& part : page.parts) {
+      const std::vector<rows::ColumnValues> columns = TH_TRY(part.unpack(present));
+      for (std::uint32_t row = 0; row < part.rows; ++row) {
+        for (std::size_t at = 0; at < values.size(); ++at)
+          values[at] = value_at(columns[at], present.columns[at].type, row);
+        sums.add(values);
+      }
+    }
+    if (!page.next) return sums;
+    request.pin = pin;
+    request.question.from = *page.next;
+  }
+}
+
+Result<RowSums> sum_table(const RemoteTable& table, const Condition& condition, const RowSums& none,
+                          std::uint32_t partitions, const Loading& loading) {
+  const PageQuestion question{static_cast<std::uint32_t>(table.schema().columns.size()), condition};
+  const auto sum_share = [&](std::uint32_t job) -> Result<RowSums> {
+    Client client = TH_TRY(Client::open(loading.client, job));
+    client.outlast_restarts();
+    RowSums share = none;
+    for (PartitionId each(job); each.value < partitions; each.value += loading.jobs) {
+      Result<RowSums> sums = fail(Code::expired, "", "");
+      for (int attempts = 0; !sums && sums.error().code == Code::expired && attempts < kMostAttempts; ++attempts)
+        sums = sum_partition(client, table, {.partition = each, .question = question}, none);
+      share.merge(TH_TRY(std::move(sums)));
+    }
+    return share;
+  };
+  std::vector<std::future<Result<RowSums>>> shares;
+  for (std::uint32_t job = 0; job < std::min(loading.jobs, partitions); ++job)
+    shares.push_back(std::async(std::launch::async, sum_share, job));
+  RowSums all = none;
+  for (auto& share : shares) all.merge(TH_TRY(share.get()));
+  return all;
+}
+
+// Whether a file's rows get the same hashes. See RowHasher.
+bool hashes_alike(const Schema& before, const Schema& after) {
+  const auto is_alike = [](const Column& one, const Column& other) { return one.id == other.id && !one.is_hole(); };
+  return before.primary_key == after.primary_key &&
+         std::ranges::mismatch(before.columns, after.columns, is_alike).in1 == before.columns.end();
+}
+
+SourceRecord under_schema(SourceRecord record, const Schema& before, const Schema& after) {
+  if (record.feed || before == after) return record;
+  const bool numbers = numbering_columns(after).has_value();
+  if (!hashes_alike(before, after)) record.forget_hashes();
+  if (numbers == numbering_columns(before).has_value()) return record;
+  record.forget_hashes();
+  record.ticket = numbers ? new_ticket() : SourceTicket();
+  record.adopted_rows = numbers ? record.position : 0;  // The export has given them its own numbers.
+  record.bytes.end.reset();
+  return record;
+}
+
+}  // namespace
+
+Result<std::optional<Refill>> Refill::find(Client& client, const RemoteTable& table,
+                                           std::span<const std::string> paths) {
+  std::set<std::string> folders;
+  for (const std::string& path : paths)
+    if (exports::is_exported(path)) folders.insert(path.substr(0, path.rfind('/') + 1));
+  Refill refill;
+  for (const std::string& folder : folders) {
+    if (!TH_TRY(is_there(folder + exports::kManifest))) continue;
+    const auto [selection, files] = TH_TRY(read_manifest(folder));
+    if (selection.table != table.name() || selection.first_generation != table.first_generation()) continue;
+    if (refill.exports_.empty()) refill.table_ = TH_TRY(RemoteTable::open(client, table.name()));
+    const Schema& schema = refill.table_.schema();
+    const Result<Condition> condition = selection.condition(schema);
+    Result<> read = condition ? Result<>() : std::unexpected(condition.error());
+    RowSums sums(present_columns(schema), absl::ToUnixMicros(absl::Now()));
+    for (auto file = files.begin(); read && file != files.end(); ++file)
+      read = add_file(schema, folder + file->first, sums);
+    if (!read && read.error().code == Code::bad_request) return has_changed(table.name(), folder);
+    TH_TRY(read);
+    refill.exports_.push_back({folder, *condition, std::move(sums)});
+  }
+  if (refill.exports_.empty()) return std::nullopt;
+  if (refill.table_.id() != table.id()) return has_changed(table.name(), refill.exports_.front().folder);
+  if (TH_TRY(standing_of(client, table)).closure == TableStanding::Closure::open) return refill;
+  return fail(Code::conflict, kSourceClosed,
+              "table {0} is closed to its files, so their records cannot be kept with its rows. First run `tallyhost "
+              "source adopt {0}` with those that may be loaded again, and `tallyhost source open {0}`",
+              table.name());
+}
+
+Result<> Refill::check_unchanged(Client& client, const Loading& loading) const {
+  const auto partitions = static_cast<std::uint32_t>(TH_TRY(view_cluster(client, kPatience)).partitions);
+  for (const auto& [folder, condition, sums] : exports_) {
+    const RowSums stored = TH_TRY(sum_table(table_, condition, sums.without_rows(), partitions, loading));
+    if (!stored.has_rows_of(sums, absl::ToUnixMicros(absl::Now()))) return has_changed(table_.name(), folder);
+  }
+  return {};
+}
+
+Result<> Refill::carry_records(Client& client, const RemoteTable& stage) const {
+  const std::map<std::string, SourceRecord> loaded = by_name(TH_TRY(stage.all_sources(client)));
+  std::vector<SourceChange> changes;
+  for (SourceRecord& record : TH_TRY(table_.all_sources(client))) {
+    if (!loaded.contains(record.name) && record.name != kAdoptionMark)
+      changes.push_back({.wanted = under_schema(std::move(record), table_.schema(), stage.schema())});
+  }
+  return stage.change_sources(client, changes);
+}
+
+}  // namespace th::load

@@ -1,0 +1,81 @@
+"""A copy that starts by itself brings back no row that a client has deleted from a mirror."""
+
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from deltalake import DeltaTable, write_deltalake
+from exports import table_rows
+from harness import Cluster
+from pairs import NOTED, Pair
+from pairs import server as server
+from servers import Follower, Postgres, catches_up
+from small_tables import create, create_with, refusal
+from tills import erase, schema, today
+
+
+def ids(cluster: Cluster, table: str) -> list[int]:
+    return sorted(row[0] for row in table_rows(cluster, table))
+
+
+def after(pair: Pair, follower: Follower, statements: str) -> list[int]:
+    pair.run(statements)
+    assert catches_up(pair.cluster, pair.name, follower), follower.said()
+    return ids(pair.cluster, pair.name)
+
+
+@pytest.mark.parametrize("versions", [{}, {"version_by": "step"}], ids=["plain", "versions"])
+def test_a_row_stays_out_until_postgres_changes_it(
+    cluster: Cluster, server: Postgres, versions: dict[str, Any]
+) -> None:
+    pair = Pair(cluster, server, {**NOTED, **versions})
+    pair.run("insert into $ select n, n, 5 from generate_series(1, 4) n")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+        erase(cluster, pair.name, 2)
+        erase(cluster, pair.name, 3)
+        cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 4, "id": 4}]).ok()
+        assert after(pair, follower, "vacuum full $") == [1]
+        assert after(pair, follower, "update $ set note = 'new' where id = 3") == [1, 3]
+        assert after(pair, follower, "vacuum full $") == [1, 3]
+        assert follower.said().count(" anew, as ") == 2
+    with pair.follow("--copy-again") as follower:
+        follower.await_following()
+        assert after(pair, follower, "vacuum full $") == ([1, 3] if versions else [1, 2, 3, 4])
+
+
+def test_a_rewrite_of_a_delta_table_leaves_it_out(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster)
+    write_deltalake(tmp_path, pa.table({"k": [1, 2, 3], "id": [1, 2, 3]}))
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 2)
+    DeltaTable(tmp_path).delete("k = 3")
+    cluster.cli("load", table, tmp_path)
+    assert ids(cluster, table) == [1]
+    cluster.cli("load", table, tmp_path, "--copy-again")
+    assert ids(cluster, table) == [1, 2]
+
+
+def test_without_a_key_a_rewrite_stops_the_mirror(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, schema())
+    write_deltalake(tmp_path, pa.table({"k": [1, 2, 3], "item": ["tea"] * 3}))
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 2)
+    DeltaTable(tmp_path).delete("k = 3")
+    assert "--copy-again" in refusal(cluster, table, tmp_path)
+    assert ids(cluster, table) == [1, 3]
+    cluster.cli("load", table, tmp_path, "--copy-again")
+    assert ids(cluster, table) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="where rows without a key expire, nothing shows that one was deleted")
+def test_without_a_key_but_with_a_retention_it_stays_out(cluster: Cluster, tmp_path: Path) -> None:
+    columns = [*schema()["columns"], {"name": "at", "type": "timestamp"}]
+    table = create(cluster, {**schema(), "columns": columns, "order_by": "at", "retention_s": 3650 * 86400})
+    write_deltalake(tmp_path, pa.table({"k": [1, 2, 3], "item": ["tea"] * 3, "at": [today()] * 3}))
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 2)
+    DeltaTable(tmp_path).delete("k = 3")
+    cluster.cli("load", table, tmp_path, check=False)
+    assert 2 not in ids(cluster, table)
