@@ -129,7 +129,8 @@ def test_a_rejected_row_that_a_new_column_lets_in_doubles_no_other(cluster: Clus
     note = {"name": "note", "type": "string", "nullable": True}
     cluster.create_table(table, {**NUMBERED, "columns": [*NUMBERED["columns"], note]})
     with following(cluster, table, folder, *flags) as follower:
-        assert "rows that were rejected" in follower.failure()
+        follower.await_following()
+        await_a_look(cluster, table, follower)
     assert [row[0] for row in stored(cluster, table)] == [1, 3]
 
 

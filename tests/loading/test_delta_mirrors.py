@@ -64,7 +64,8 @@ def test_appends_and_compactions_start_no_copy(cluster: Cluster, table: str, tmp
     append(tmp_path, 5)
     DeltaTable(tmp_path).optimize.compact()
     vacuum(tmp_path)
-    assert after_a_load(cluster, table, tmp_path) == [0, *[1] * 5, 2, 3, 4, 5]
+    assert "needs a new copy" in refusal(cluster, table, tmp_path)
+    assert after_a_load(cluster, table, tmp_path, "--copy-again") == [0, *[1] * 5, 2, 3, 4, 5]
 
 
 def test_new_files_are_appended_while_the_loaded_ones_live(cluster: Cluster, table: str, tmp_path: Path) -> None:

@@ -21,7 +21,8 @@ def test_values_of_a_gained_column_are_not_called_stored(cluster: Cluster, tmp_p
     table, file = create(cluster, keyed()), write(tmp_path / "a.csv", "k,v\n1,5\n")
     load(cluster, table, file, IGNORE)
     cluster.create_table(table, keyed("v"))
-    assert "other values" in refusal(cluster, table, file, IGNORE)
+    for _ in range(2):
+        assert "values in a new column" in cluster.cli("load", table, file, IGNORE).stderr
 
 
 def test_a_gained_column_that_the_file_lacks_brings_no_row_back(cluster: Cluster, tmp_path: Path) -> None:
