@@ -76,8 +76,6 @@ def is_same(ours: Any, theirs: Any) -> bool:
     if isinstance(theirs, list):
         return isinstance(ours, list) and len(ours) == len(theirs) and all(map(is_same, ours, theirs))
     if isinstance(theirs, float):
-        if not math.isfinite(theirs):
-            return ours is None
         # A rounded quotient is exact here, and a float there. test_exact_quotients.py has those whose values differ.
         if type(ours) is int:
             return ours == theirs
@@ -150,6 +148,10 @@ class Twins:
         response = ask(self.cluster, sql)
         if response.status == 422 and response.json()["reason"] == "overflow" and "big" in sql:
             return "overflow"
+        if response.status == 422 and response.json()["reason"] == "overflow":
+            cells = [cell for row in self.database.execute(sql).fetchall() for cell in row]
+            assert any(isinstance(cell, float) and not math.isfinite(cell) for cell in cells), sql
+            return "divided by zero"
         assert response.status == 200, f"{sql}: {response.body!r}"
         try:
             theirs = self.database.execute(sql).fetchall()
@@ -230,7 +232,7 @@ class Questions:
 
         unit = self.pick("hour", "dow", "isodow", "day", "doy", "week", "month", "quarter", "year", "minute", "second")
         return self.pick(
-            lambda: f"({inner()} {self.pick('+', '-', '*', '%')} {self.pick(inner, self.constant)})",
+            lambda: self.arithmetic(inner(), self.pick("+", "-", "*", "%"), self.pick(inner, self.constant)),
             lambda: f"{self.pick('abs', 'round', 'floor', 'ceil', '-')}({self.pick('price', 'fee')})",
             lambda: self.extreme(self.pick("amount", "score"), self.quoted_integer),
             lambda: f"round({inner()}, {self.draw.randrange(3)})",
@@ -240,6 +242,10 @@ class Questions:
             f"extract({unit} from {self.pick('ts', 'seen')})",
             lambda: self.pick("flag::int", "price::bigint", "cast(fee as numeric(5, 2))", "amount % 100"),
         )
+
+    def arithmetic(self, a: str, sign: str, b: str) -> str:
+        """DuckDB's remainder of a division by zero is null."""
+        return f"({a} % nullif({b}, 0))" if sign == "%" else f"({a} {sign} {b})"
 
     def real(self) -> str:
         return self.pick("ratio", "ratio", "(ratio * 2 - score)", "round(ratio)", "floor(amount / 128)", "abs(ratio)")
@@ -292,7 +298,7 @@ class Questions:
             f"(score is {negation}distinct from {self.pick('shop', '7', 'null')})",
             f"(flag is {negation}{self.pick('true', 'false')})",
             f"{negation}flag",
-            f"amount / {self.pick('ratio', '-ratio', 'round(ratio)', '(ratio * score)')} {self.sign()} 0",
+            f"atan2({self.pick('ratio', '-ratio', 'round(ratio)', '(ratio * score)')}, -1) {self.sign()} 0",
             *[self.quoted_condition] * 3,
         )
 

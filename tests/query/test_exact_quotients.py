@@ -114,10 +114,7 @@ def test_quotients_go_by_their_exact_values(cluster: Cluster, of_groups: bool) -
             continue
         assert response.status == 200, (sql, response.body)
         ours = [row["v"] for row in json.loads(response.body, parse_float=Fraction)["rows"]]
-        # What may have been divided by zero prints as a float, which has 15 digits.
-        assert len(ours) == len(right)
-        for our, exact in zip(ours, right, strict=True):
-            assert our == exact or (abs(exact) >= 10**12 and float(our) == float(exact)), sql
+        assert ours == right, sql
 
 
 def test_a_long_list_may_follow_a_quotient(cluster: Cluster) -> None:
@@ -125,4 +122,4 @@ def test_a_long_list_may_follow_a_quotient(cluster: Cluster) -> None:
     cluster.insert(table, [{"k": number, "id": number, "n": number % 4} for number in range(100)])
     items = ", ".join(f"{half / 2}" for half in range(3000))
     right = sum(number % 4 != 0 and 2 * number % (number % 4) == 0 for number in range(100))
-    assert ask(cluster, f"select count(*) as v from {table} where id / n in ({items})").ok()["rows"] == [{"v": right}]
+    assert ask(cluster, f"select count(*) as v from {table} where id / nullif(n, 0) in ({items})").ok()["rows"] == [{"v": right}]

@@ -60,7 +60,7 @@ def test_the_manuals_example(cluster: Cluster, tmp_path: Path) -> None:
         "select ts::date as d, d < '2026-02-01' as old from ledger group by d having d >= '2026-01-05' order by 1",
         "select sum(big), sum(big) * 1000, -sum(big) % 7 from ledger where big > 0",
         "select count(*) from ledger where case when big between -1 and 1 then big * 1000 else 1 end > 0",
-        "select kind, count(*) / 0, 0 / 0 from ledger group by 1 order by 1 fetch first 2 rows only",
+        "select kind, count(*) / nullif(0, 0), null / 0 from ledger group by 1 order by 1 fetch first 2 rows only",
         "select account, count(*) from ledger group by 1 having count(*) > 20 and min(amount) < 0 order by 1",
     ],
 )

@@ -28,8 +28,8 @@ def zeros(cluster: Cluster) -> str:
     ("zero", "negative"),
     [("f", 1), ("-f", 2), ("0 - f", 0), ("abs(f)", 0), ("f * -2", 2), ("ceil(f - 0.5)", 3), ("'-0.0'::float8", 3)],
 )
-def test_a_division_heeds_the_sign_of_zero(cluster: Cluster, zeros: str, zero: str, negative: int) -> None:
-    assert ask(cluster, f"select count(*) as n from {zeros} where 1 / ({zero}) < 0").ok()["rows"] == [{"n": negative}]
+def test_atan2_heeds_the_sign_of_zero(cluster: Cluster, zeros: str, zero: str, negative: int) -> None:
+    assert ask(cluster, f"select count(*) as n from {zeros} where atan2({zero}, -1) < 0").ok()["rows"] == [{"n": negative}]
 
 
 def test_both_zeros_are_equal(cluster: Cluster, zeros: str) -> None:
@@ -44,5 +44,5 @@ def test_both_zeros_are_equal(cluster: Cluster, zeros: str) -> None:
 @pytest.mark.parametrize("function", ["least", "greatest"])
 def test_the_first_of_equal_zeros_is_the_extreme(cluster: Cluster, zeros: str, function: str) -> None:
     for arguments, negative in [("0, f", 0), ("f, 0", 1), ("null, -f, f", 2)]:
-        sql = f"select count(*) as n from {zeros} where 1 / {function}({arguments}) < 0"
+        sql = f"select count(*) as n from {zeros} where atan2({function}({arguments}), -1) < 0"
         assert ask(cluster, sql).ok()["rows"] == [{"n": negative}]

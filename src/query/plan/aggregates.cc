@@ -5,6 +5,7 @@
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
 #include "query/run/folds.h"
+#include "query/run/fractions.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -21,6 +22,13 @@ constexpr std::array<std::string_view, 7> kOfPairs{"regr_count", "regr_r2",    "
                                                    "covar_samp", "regr_slope", "regr_intercept"};
 constexpr std::array<std::string_view, 5> kPercentiles{"median", "percentile_cont", "quantile_cont", "percentile_disc",
                                                        "quantile_disc"};
+
+// That of a percentile.
+struct Share {
+  TermId term = 0;
+  std::int64_t over = 0;
+  std::int64_t under = 1;
+};
 
 class AggregateBinder {
  public:
@@ -70,7 +78,7 @@ class AggregateBinder {
     for (std::size_t at = 0; const TermId id : call_.distinct ? Args(&value, 1) : sorts) {
       const SortClause& way = ways[std::min(at++, ways.size() - 1)];
       TH_TRY(check_order(terms_, id));
-      const TermId key = TH_TRY(terms_.call(Function::sort_key, {id}, call_.name, {.high = {way.descending ? 1 : 0}}));
+      const TermId key = TH_TRY(terms_.call(Function::sort_key, {TH_TRY(terms_.packed(id))}, call_.name, {.high = {way.descending ? 1 : 0}}));
       parts.push_back(TH_TRY(terms_.coalesce(key, TH_TRY(text_constant(terms_, way.nulls_first ? "!" : "~")))));
     }
     parts.push_back(TH_TRY(text_constant(terms_, " ")));
@@ -116,7 +124,7 @@ class AggregateBinder {
     if (call_.distinct && terms_.type(value_).is_float()) return unsupported("a sum of distinct floats");
     const TermId term = TH_TRY(filtered(value_));
     const TermId sum = TH_TRY(sum_of(term, call_.distinct));
-    const TermId value = is({"sum"}) ? sum : TH_TRY(terms_.arithmetic('/', sum, TH_TRY(count())));
+    const TermId value = is({"sum"}) ? sum : TH_TRY(terms_.unguarded_arithmetic('/', sum, TH_TRY(count())));
     return sum_of_none == OfNone::zero || !may_lack_values(term) ? value : if_counted(1, value);
   }
 
@@ -199,23 +207,34 @@ class AggregateBinder {
     return terms_.choose(TH_TRY(terms_.within(of_x, 0, 0)), TH_TRY(terms_.null()), value);
   }
 
-  Result<Constant> fraction_at(TermId id) {
+  // A float stands for the simplest fraction that it is nearest to, so 2e0 / 3 for two thirds.
+  Result<Share> fraction_at(TermId id) {
     id = TH_TRY(terms_.number(id, call_.name));
-    if (terms_.type(id).is_float() && terms_.facts(id).is_fixed)
-      id = TH_TRY(terms_.to_exact(TH_TRY(terms_.as_quotient_if_float(id)), Pick::kDigits));
-    Constant given = terms_.constant_at(id).value_or(Constant());
-    if (given.type.kind == Kind::exact && given.type.scale <= Pick::kDigits && given.value >= 0 &&
-        given.value <= power_of_ten(given.type.scale))
-      return given;
-    return bad_sql("the fraction of {} must be a constant from 0 to 1, with up to {} digits", call_.name,
-                   Pick::kDigits);
+    const Type type = terms_.type(id);
+    const Constant given = terms_.constant_at(TH_TRY(terms_.only_float(id))).value_or(Constant());
+    const double number = given.value ? real_of(*given.value) : -1;
+    const auto refuse = [this] {
+      return bad_sql("the fraction of {} must be a constant from 0 to 1, with up to {} digits", call_.name,
+                     Terms::kMostCellDigits);
+    };
+    if (!(number >= 0 && number <= 1) || type.scale > Terms::kMostCellDigits) return refuse();
+    if (type.kind == Kind::exact) {
+      const Int128 units = terms_[id].low.value();
+      if (units > power_of_ten(type.scale)) return refuse();
+      return Share{id, static_cast<std::int64_t>(units), static_cast<std::int64_t>(power_of_ten(type.scale))};
+    }
+    const auto ratio = simplest_ratio(number);
+    if (!ratio) return refuse();
+    const auto [over, under] = *ratio;
+    const TermId exact = TH_TRY(terms_.arithmetic('/', TH_TRY(terms_.integer(over)), TH_TRY(terms_.integer(under))));
+    if (terms_.constant_at(TH_TRY(terms_.compare("=", exact, id))).value_or(Constant()).value != 1) return refuse();
+    constexpr int kDigits = 9;
+    return Share{power_of_ten(kDigits) % under == 0 ? TH_TRY(terms_.to_exact(exact, kDigits)) : exact, over, under};
   }
 
-  Result<TermId> picked(Pick::Rule rule, const Constant& fraction) {
-    const Int128 units = fraction.value.value_or(0) * power_of_ten(Pick::kDigits - fraction.type.scale);
+  Result<TermId> picked(Pick::Rule rule, Share fraction) {
     const TermId value = terms_.type(value_).is_float() ? TH_TRY(terms_.only_float(value_)) : value_;
-    return aggregate(
-        {.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, static_cast<std::int64_t>(units)}});
+    return aggregate({.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, fraction.over, fraction.under}});
   }
 
   Result<TermId> discrete(TermId fraction) {
@@ -224,30 +243,25 @@ class AggregateBinder {
   }
 
   Result<TermId> continuous(Args args) {
-    Constant fraction = args.size() == 1 ? Constant{{Kind::exact, 1}, 5} : TH_TRY(fraction_at(args[1]));
-    if (call_.descending) fraction.value = power_of_ten(fraction.type.scale) - fraction.value.value_or(0);
+    const TermId one = TH_TRY(terms_.integer(1));
+    Share fraction = TH_TRY(fraction_at(args.size() == 1 ? TH_TRY(terms_.constant({{Kind::exact, 1}, 5})) : args[1]));
+    if (call_.descending)
+      fraction = {TH_TRY(terms_.arithmetic('-', one, fraction.term)), fraction.under - fraction.over, fraction.under};
     const TermId below = TH_TRY(picked(Pick::Rule::below, fraction));
     const TermId gap = TH_TRY(terms_.arithmetic('-', TH_TRY(picked(Pick::Rule::above, fraction)), below));
-    const TermId one = TH_TRY(terms_.integer(1));
     const TermId steps = TH_TRY(terms_.arithmetic('-', TH_TRY(count()), one));
-    const TermId point = TH_TRY(terms_.arithmetic('*', TH_TRY(terms_.constant(fraction)), steps));
+    const TermId point = TH_TRY(terms_.arithmetic('*', fraction.term, steps));
     const TermId share = TH_TRY(terms_.arithmetic('%', point, one));
     const TermId between = TH_TRY(terms_.arithmetic('+', below, TH_TRY(terms_.arithmetic('*', gap, share))));
     return terms_.choose(TH_TRY(terms_.within(share, 0, 0)), below, between);
   }
 
-  // Quotients add up as floats, unless they are rounded. Then their units do, which floats hold exactly, and a division
-  // by zero still shows in the sum.
+  // Quotients add up as floats, unless their digits end.
   Result<TermId> sum_of(TermId term, bool distinct) {
     if (terms_.type(term).kind != Kind::quotient) return aggregate({Fold::sum, term, distinct});
-    const std::optional<int> decimals = terms_.facts(term).decimals;
-    if (!decimals) return aggregate({Fold::sum, TH_TRY(terms_.only_float(term))});
-    if (terms_.facts(term).is_finite && *decimals <= Terms::kMostCellDigits) return sum_in_parts(term, *decimals);
-    const TermId unit = TH_TRY(terms_.integer(power_of_ten(*decimals)));
-    const TermId units = TH_TRY(aggregate({Fold::sum, TH_TRY(terms_.arithmetic('*', term, unit))}));
-    const TermId is_whole = TH_TRY(terms_.within(units, ordered(-0x1p53), ordered(0x1p53)));
-    const TermId exact = TH_TRY(terms_.choose(is_whole, TH_TRY(terms_.to_exact(units, 0)), units));
-    return terms_.arithmetic('/', exact, unit);
+    const int decimals = terms_.facts(term).decimals.value_or(INT_MAX);
+    if (decimals <= Terms::kMostCellDigits) return sum_in_parts(term, decimals);
+    return aggregate({Fold::sum, TH_TRY(terms_.only_float(term))});
   }
 
   // The digits before the point and those after it each fit a row's cell.

@@ -1,6 +1,7 @@
 #include "query/plan/binder.h"
 
 #include <absl/strings/match.h>
+#include <fmt/ranges.h>
 
 #include "base/contains.h"
 #include "ingest/formats/bad_input.h"
@@ -9,6 +10,7 @@
 #include "query/plan/functions.h"
 #include "query/plan/grouping_sets.h"
 #include "query/plan/headings.h"
+#include "query/plan/scan.h"
 #include "query/plan/series.h"
 #include "query/plan/sources.h"
 #include "query/plan/subqueries.h"
@@ -46,6 +48,20 @@ bool is_aggregate_call(const Syntax& value) {
 bool is_window_call(const Syntax& value) { return value.over != nullptr; }
 bool is_list_call(const Syntax& value) { return is_aggregate_call(value) && is_list_aggregate(value.name); }
 
+// Without an order of its own, it goes by that of the rows.
+bool shows_order_in_window(const Syntax& value) {
+  const std::initializer_list<std::string_view> of_peers{"rank", "dense_rank", "percent_rank", "cume_dist"};
+  return value.over && value.over->sorts.empty() && !contains(of_peers, value.name) &&
+         (value.over->by_rows || !is_aggregate(value.name));
+}
+
+bool shows_order(const Select& select) {
+  return has_part(select, is_list_call) || has_part(select, shows_order_in_window) ||
+         (!select.distinct_on.empty() && select.sorts.empty());
+}
+
+std::string spell_column(TermId term, std::string_view name) { return fmt::format("#{}:{:?}", term, name); }
+
 class SelectBinder final : ExpressionBinder, AggregatedRows {
  public:
   SelectBinder(Context& context, const Select& select, Outside* outside, bool is_nested)
@@ -66,7 +82,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       return false;
     });
     TH_TRY(bind_sources(context_, *this, select_.from,
-                        {has_groups_ || !series_.empty(), has_part(select_, is_list_call)}, block_, scope_));
+                        {has_groups_ || !series_.empty(), shows_order(select_)}, block_, scope_));
     if (select_.is_bracket) {
       block_.outputs = TH_TRY(scope_.all_names());
       block_.sorts.clear();
@@ -97,7 +113,19 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     block_.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
     block_.offset = TH_TRY(count_at(select_.offset, "OFFSET")).value_or(0);
     if (select_.keeps_ties) TH_TRY(keep_ties());
+    TH_TRY(take_latest_rows());
     if (block_.has_windows && !is_nested_) move_windows_to_hosts(context_, block_, owner_);
+    return {};
+  }
+
+  // A LIMIT without an order gives the latest rows of the first table, however they are joined.
+  Result<> take_latest_rows() {
+    if (block_.limit == UINT64_MAX || !block_.sorts.empty() || block_.is_grouped || block_.has_windows) return {};
+    const auto first = std::ranges::find_if(
+        block_.sources, [](const Source& source) { return source.is_stored() || !source.branches.empty(); });
+    if (first == block_.sources.end() || !first->is_stored() || first->is_left) return {};
+    if (const ColumnId time = first->table.schema->order_by)
+      block_.sorts.push_back({TH_TRY(column_of(context_, *first, time)), /*descending=*/true});
     return {};
   }
 
@@ -159,7 +187,37 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     place.column_wins = ColumnWins::always;
     if (items_[item].value != nullptr) return bind(*items_[item].value, place);
     const TermId column = items_[item].column.term;
-    return sets_ && place.clause.empty() ? sets_->find(column).value_or(column) : column;
+    return sets_ && place.clause.empty() ? sets_->find(TH_TRY(spell_item(item))).value_or(column) : column;
+  }
+
+  // Equal for expressions that are written alike, once their names are resolved.
+  Result<std::string> spell(const Syntax& value, std::size_t aliases) {
+    TH_TRY(context_.visit(1));
+    if (value.select || value.over || !value.sorts.empty()) return fmt::format("{}", fmt::ptr(&value));
+    if (value.kind == Form::column) {
+      const std::optional<std::size_t> alias = TH_TRY(find_alias(value, aliases));
+      const Scope::Found found = TH_TRY(scope_.find(value));
+      if (found.column != nullptr && !(alias && found.is_loose))
+        return spell_column(TH_TRY(scope_.term_of(found)), found.column->name);
+      if (alias) return spell_item(*alias);
+    }
+    if (context_.depth >= kMostDepth) return bad_sql("with its aliases written out, it is nested too deeply");
+    const int depth = context_.depth++;
+    std::string text =
+        fmt::format("({} {:?} {:?} {}", std::to_underlying(value.kind), value.name, value.owner,
+                    fmt::join({value.distinct, value.filtered, value.descending, value.is_of_all, value.is_array}, ""));
+    for (const Literal& literal : context_.text.literals_of(value.number)) {
+      TH_TRY(context_.visit(1 + literal.text.size() / 64));
+      text += fmt::format("{}{:?}", literal.is_text, literal.text);
+    }
+    for (const Syntax& arg : value.args) text += TH_TRY(spell(arg, aliases));
+    context_.depth = depth;
+    return text + ')';
+  }
+
+  Result<std::string> spell_item(std::size_t item) {
+    const auto& [value, alias, column] = items_[item];
+    return value != nullptr ? spell(*value, item) : spell_column(column.term, column.name);
   }
 
   Result<TermId> bind_condition(const Syntax& value, Place place, std::string_view clause) {
@@ -176,15 +234,16 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     block_.is_grouped |= has_groups_;
     if (has_groups_ || has_windows) owner_ = TH_TRY(context_.new_owner());
     const std::string_view clause = by_items ? "SELECT DISTINCT" : "GROUP BY";
-    std::vector<TermId> written;
+    const bool has_sets = select_.sets.size() > 1;
+    std::vector<GroupingSets::Written> written;
     for (std::size_t at = 0; at < (by_items ? items_.size() : select_.groups.size()); ++at) {
       const std::optional<std::size_t> item = by_items ? at : TH_TRY(ordinal(select_.groups[at], clause));
       const TermId key = TH_TRY(item ? bind_item(*item, {clause}) : bind(select_.groups[at], of_rows(clause)));
-      written.push_back(key);
+      if (has_sets) written.push_back({TH_TRY(item ? spell_item(*item) : spell(select_.groups[at], items_.size())), key});
       if (!contains(block_.keys, key)) block_.keys.push_back(TH_TRY(storable(terms_, key)));
     }
     context_.walk(block_.keys, [this](TermId id) { return parts_of_keys_.insert(id).second; });
-    if (select_.sets.size() > 1) sets_ = TH_TRY(GroupingSets::apply(context_, block_, written, select_.sets));
+    if (has_sets) sets_ = TH_TRY(GroupingSets::apply(context_, block_, written, select_.sets));
     return {};
   }
 
@@ -192,10 +251,10 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     const bool is_grouping = value.kind == Form::function && value.name == "grouping";
     if (!sets_ || !place.clause.empty())
       return is_grouping ? bad_sql("GROUPING needs ROLLUP, CUBE or GROUPING SETS") : Result<std::optional<TermId>>();
-    place.clause = "GROUP BY";
-    if (is_grouping) return sets_->grouping(terms_, TH_TRY(bind_all(value.args, place)));
-    const Result<TermId> written = bind(value, place);
-    return written ? sets_->find(*written) : std::nullopt;
+    if (!is_grouping) return sets_->find(TH_TRY(spell(value, place.aliases)));
+    std::vector<std::string> keys;
+    for (const Syntax& key : value.args) keys.push_back(TH_TRY(spell(key, place.aliases)));
+    return sets_->grouping(terms_, keys);
   }
 
   Result<> bind_outputs() {
@@ -272,7 +331,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   // Such as amount, sum(amount) and count(*).
   std::optional<std::string> name_for(const Syntax& value) {
-    if (value.kind == Form::column) {
+    if (value.kind == Form::column || names_column(value)) {
       const Scope::Name* const column = scope_.find(value).value_or(Scope::Found()).column;
       return column != nullptr ? column->name : value.name;
     }
@@ -336,28 +395,28 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     return is_user ? bind({Form::function, "current_user"}, place) : outer;
   }
 
+  // In a session, such a word is always the function, as in PostgreSQL.
+  bool names_column(const Syntax& value) override {
+    return value.is_keyword && context_.surroundings.session() == nullptr && scope_.sees(value);
+  }
+
   Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) override {
-    if (!place.clause.empty()) return bad_sql("the aggregate {} cannot stand in {}", call.name, place.clause);
-    const Place within{"another aggregate", place.aliases};
+    const Place within{place.clause.empty() ? "another aggregate" : place.clause, place.aliases};
+    const Scope::Uses before = scope_.uses();
     const bool counts_rows =
         call.name == "count" && !call.distinct && !call.args.empty() && call.args[0].kind == Form::star;
     std::vector<TermId> args = TH_TRY(bind_all(std::span(call.args).subspan(counts_rows ? 1 : 0), within));
-    if (counts_rows) args.insert(args.begin(), TH_TRY(mark_of_rows(call.args[0].owner)));
+    if (counts_rows) args.insert(args.begin(), TH_TRY(scope_.mark_of_rows(call.args[0].owner)));
     if (call.name == "string_agg" && !args.empty())
       args[0] = TH_TRY(bind_as_texts(std::span(call.args).first(1), within))[0];
     for (const SortClause& sort : call.sorts) args.push_back(TH_TRY(bind(sort.value, within)));
+    // It would be an aggregate of that outer SELECT.
+    if (scope_.uses().own == before.own && scope_.uses().outer != before.outer)
+      return unsupported(fmt::format("{} of only outer columns in a subquery (write it outside)", call.name));
+    if (!place.clause.empty()) return bad_sql("the aggregate {} cannot stand in {}", call.name, place.clause);
     const TermId result = TH_TRY(bind_aggregate(terms_, call, args, *this, sum_of_none));
     if (call.name != "array_agg" || !context_.input_of(args[0]).is_oid || terms_.type(args[0]) != Type()) return result;
     return terms_.call(Function::relabel, {result}, call.name, {.type = kOids});
-  }
-
-  // For count(t.*): a column that is null only where an outer join has found no row.
-  Result<TermId> mark_of_rows(const std::string& table) {
-    for (const Block::Output& column : TH_TRY(scope_.all_columns(table))) {
-      const Column* const stored = context_.input_of(column.term).stored;
-      if ((stored != nullptr && !stored->nullable) || !terms_[column.term].nullable) return column.term;
-    }
-    return unsupported("count(name.*) of a subquery whose columns may all be null");
   }
 
   // As in PostgreSQL, a table's primary key in GROUP BY stands for all its columns.

@@ -57,6 +57,7 @@ struct Block {
     // Only of a join in brackets. See Scope::Name.
     std::string table;
     bool is_merged = false;
+    bool marks_rows = false;
     bool is_joint = false;  // Of the output before it.
   };
   // Groups that exist even without rows: one for each row of the source that passes `where`.

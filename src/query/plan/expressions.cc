@@ -30,6 +30,7 @@ Result<TermId> ExpressionBinder::bind(const Syntax& value, Place place) {
 
 Result<TermId> ExpressionBinder::bind_by_kind(const Syntax& value, Place place) {
   if (const std::optional<TermId> key = TH_TRY(bind_by_sets(value, place))) return *key;
+  if (names_column(value)) return bind_name(value, place);
   return value.kind == Form::column       ? bind_name(value, place)
          : value.select                   ? bind_subquery(value, place)
          : value.kind == Form::in         ? bind_in(value, place)
@@ -159,6 +160,10 @@ Result<TermId> ExpressionBinder::bind_cast(const Syntax& value, Place place) {
     return terms_.call(Function::left, {text, TH_TRY(is_one ? terms_.integer(1) : bind(value.args[1], place))},
                        "a cast to varchar");
   }
+  // It may have more digits than an exact number.
+  if (const std::span<const Literal> number = context_.text.literals_of(value.args[0].number);
+      value.name == "float8" && number.size() == 1 && number[0].text.size() > kMostDigits)
+    return terms_.constant(TH_TRY(read_as({kText, 0, number[0].text}, Kind::real)));
   std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
   if (value.name.starts_with("reg")) return object_name(context_, value.name, args[0]);
   args[0] = TH_TRY(object_number(context_, args[0]));

@@ -31,6 +31,8 @@ class ExpressionBinder {
   static constexpr int kMostDepth = 200;
 
   virtual Result<TermId> bind_name(const Syntax& name, Place place) = 0;
+  // Whether it is a word such as `current_date`, and a column has that name.
+  virtual bool names_column(const Syntax& value) = 0;
   virtual Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) = 0;
   virtual Result<TermId> bind_window_call(const Syntax& call, Place place) = 0;
   virtual Result<TermId> bind_subquery(const Syntax& value, Place place) = 0;

@@ -14,15 +14,6 @@ bool leaves_out_zero(const Term& term, std::span<const Term> terms) {
   return term.op == Op::choose && terms[term.args[1]].op == Op::null && is_zero_test(terms[term.args[0]], term.args[2]);
 }
 
-// As in an average: a quotient of exact numbers if its divisor is positive, and else null.
-bool guards_division(const Term& term, std::span<const Term> terms) {
-  if (term.op != Op::choose || terms[term.args[2]].op != Op::null) return false;
-  const Term& test = terms[term.args[0]];
-  const Term& division = terms[term.args[1]];
-  return division.op == Op::divide && terms[division.args[0]].type.kind == Kind::exact && test.op == Op::within &&
-         test.args[0] == division.args[1] && test.low.value() > 0;
-}
-
 std::optional<int> decimals_of(const Term& term, std::span<const TermId> values, std::span<const Facts> facts) {
   if (term.type.kind == Kind::exact || term.op == Op::null) return term.type.scale;
   if (term.type.kind != Kind::quotient || values.empty() || term.op == Op::divide) return std::nullopt;
@@ -51,8 +42,6 @@ Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Fa
   const bool is_null = term.op == Op::null;
   const bool keeps_non_zero = term.op == Op::to_real || term.op == Op::multiply || term.op == Op::divide ||
                               term.op == Op::choose || term.op == Op::coalesce;
-  const bool divides = term.op == Op::divide || term.op == Op::remainder;
-  const bool stays_finite = all(values, &Facts::is_finite) && (!divides || facts[term.args[1]].is_never_zero);
   return {
       .is_fixed = is_null || term.op == Op::constant || all(args, &Facts::is_fixed),
       .is_of_row = term.op == Op::input || any(&Facts::is_of_row),
@@ -60,8 +49,6 @@ Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Fa
       .is_never_zero = is_null || (term.op == Op::constant && comparable(term.low.value(), term.type) != 0) ||
                        (term.op == Op::aggregate && term.high.low == 1) || leaves_out_zero(term, terms) ||
                        (keeps_non_zero && all(values, &Facts::is_never_zero)),
-      .is_finite = is_null || term.type.kind == Kind::exact ||
-                   (term.type.kind == Kind::quotient && (stays_finite || guards_division(term, terms))),
       .decimals = decimals_of(term, values, facts),
   };
 }

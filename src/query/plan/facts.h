@@ -13,7 +13,6 @@ struct Facts {
   bool is_of_row = false;   // It rests on a column, and not through an aggregate.
   bool is_divided = false;  // It is a quotient or rests on one, and not through an aggregate.
   bool is_never_zero = false;
-  bool is_finite = false;       // It is exact, or a quotient in which nothing is divided by zero.
   std::optional<int> decimals;  // It has no more digits after the point.
 };
 

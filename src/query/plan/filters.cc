@@ -63,9 +63,11 @@ Term without_buckets(const Terms& terms, Term test) {
 // Those that together say the same as the condition, or none.
 Filters filters_for(const Context& context, TermId condition) {
   const Terms& terms = context.terms;
-  const bool is_negated = terms[condition].op == Op::negation;
-  if (is_negated) condition = terms[condition].args[0];
-  Term test = without_buckets(terms, terms[condition]);
+  bool is_negated = false;
+  for (; terms[condition].op == Op::negation; is_negated = !is_negated) condition = terms[condition].args[0];
+  const std::optional<Term> rest = is_negated ? complement_of(terms[condition]) : std::nullopt;
+  is_negated &= !rest;
+  Term test = without_buckets(terms, rest ? *rest : terms[condition]);
   const bool is_flipped = test.op == Op::less && terms[test.args[0]].op == Op::constant;
   const Column* const stored = context.input_of(test.args.empty() ? condition : test.args[is_flipped ? 1 : 0]).stored;
   if (stored == nullptr) return {};

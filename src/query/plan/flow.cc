@@ -26,6 +26,18 @@ std::vector<TermId> missing_inputs(const Context& context, const Flow& flow, std
   return missing;
 }
 
+Term call_of(Function function, Type type, const std::vector<Term>& list, TermId arg) {
+  return {Op::call, type, list[arg].nullable, {arg}, {std::to_underlying(function)}};
+}
+
+// The place in the list of what a column holds for the value at this place.
+TermId as_column(const Terms& terms, std::vector<Term>& list, TermId value) {
+  if (!terms.is_packed(list[value].type)) return value;
+  if (is_call(list[value], Function::unpack_quotient)) return list[value].args[0];
+  list.push_back(call_of(Function::pack_quotient, kText, list, value));
+  return list.size() - 1;
+}
+
 // The flow has all that the terms rest on.
 Result<> push_compute(Context& context, Flow& flow, std::optional<TermId> where, std::span<const TermId> outputs) {
   if (flow.tree->size > kMostNodes) return bad_sql("it is too long, with its subqueries written out");
@@ -33,7 +45,7 @@ Result<> push_compute(Context& context, Flow& flow, std::optional<TermId> where,
   ComputePlan plan;
   std::map<TermId, TermId> copied = as_inputs(context.terms, flow.columns, plan.terms);
   if (where) plan.where = context.terms.copy(*where, plan.terms, copied);
-  for (const TermId output : outputs) plan.outputs.push_back(context.terms.copy(output, plan.terms, copied));
+  for (const TermId output : outputs) plan.outputs.push_back(as_column(context.terms, plan.terms, context.terms.copy(output, plan.terms, copied)));
   flow.columns.assign(outputs.begin(), outputs.end());
   push(flow, std::move(plan));
   return {};
@@ -76,7 +88,7 @@ Result<> attach_windows(Context& context, Flow& flow, std::vector<TermId> window
   const std::size_t named = columns.size();
   Windows planned = plan_windows(context, windows, columns);
   TH_TRY(push_compute(context, flow, {}, columns));
-  // A quotient is computed again where it is used, as a column has only its float.
+  // They are computed again where they are used.
   std::ranges::fill(std::span(flow.columns).subspan(named), kNoTerm);
   for (WindowPlan& plan : planned.plans) push(flow, std::move(plan));
   std::ranges::copy(planned.results, std::back_inserter(flow.columns));
@@ -163,7 +175,8 @@ Result<> filter(Context& context, Flow& flow, std::span<const TermId> conditions
 
 std::optional<std::pair<TermId, TermId>> sides_of_equality(const Terms& terms, TermId condition) {
   const Term& term = terms[condition];
-  if (term.op != Op::equal || terms.type(term.args[0]).kind == Kind::quotient) return std::nullopt;
+  if (term.op != Op::equal) return std::nullopt;
+  if (const Type type = terms.type(term.args[0]); type.kind == Kind::quotient && !terms.is_packed(type)) return std::nullopt;
   return std::pair(term.args[0], term.args[1]);
 }
 
@@ -220,6 +233,7 @@ Result<Constant> constant_at(const Values& column, Row row) {
 Result<std::optional<TermId>> as_list(Context& context, TermId subject, Flow flow, TermId value, std::size_t most) {
   flow = TH_TRY(project(context, std::move(flow), {&value, 1}));
   push(flow, DistinctPlan{{0}, most + 2});
+  subject = TH_TRY(context.terms.packed(subject));
   const Relation* const values = context.surroundings.rows_of(flow.tree);
   std::vector<Constant> items;
   std::size_t size_bytes = 0;
@@ -239,8 +253,11 @@ std::map<TermId, TermId> as_inputs(const Terms& terms, std::span<const TermId> c
   std::map<TermId, TermId> copied;
   for (std::int64_t at = 0; at < std::ssize(columns); ++at) {
     const TermId id = columns[at];
-    if (id != kNoTerm && !terms.facts(id).is_fixed && copied.try_emplace(id, list.size()).second)
-      list.push_back({.op = Op::input, .type = terms.type(id), .nullable = terms[id].nullable, .low = {at}});
+    if (id == kNoTerm || terms.facts(id).is_fixed || copied.contains(id)) continue;
+    const Type type = terms.type(id);
+    list.push_back({Op::input, terms.is_packed(type) ? kText : type, terms[id].nullable, {}, {at}});
+    if (terms.is_packed(type)) list.push_back(call_of(Function::unpack_quotient, type, list, list.size() - 1));
+    copied[id] = list.size() - 1;
   }
   return copied;
 }

@@ -56,6 +56,7 @@ inline constexpr std::size_t kMostPassedKeys = 1000;
 Result<Constant> constant_at(const Values& column, Row row);
 
 // Starts `list` with an input for each column that has a term, and gives what Terms::copy() needs to use them.
+// The column of a quotient has it packed.
 std::map<TermId, TermId> as_inputs(const Terms& terms, std::span<const TermId> columns, std::vector<Term>& list);
 
 struct Windows {

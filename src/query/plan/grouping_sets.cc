@@ -1,5 +1,6 @@
 #include "query/plan/grouping_sets.h"
 
+#include "base/contains.h"
 #include "query/plan/derived.h"
 #include "query/sql/refusal.h"
 
@@ -19,22 +20,26 @@ Result<TermId> in_sets(Terms& terms, TermId number, std::span<const std::vector<
 
 }  // namespace
 
-Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::span<const TermId> written,
+Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::span<const Written> written,
                                          std::span<const std::vector<std::size_t>> sets) {
   Terms& terms = context.terms;
   const Source numbers = block.sources.emplace_back(TH_TRY(series_source(context, TH_TRY(terms.integer(sets.size())))));
   const TermId number = TH_TRY(terms.add(numbers.columns[0]));
   GroupingSets result;
   Block::Certain totals{numbers, {TH_TRY(in_sets(terms, number, sets, std::ranges::empty))}};
-  for (TermId& key : block.keys) {
-    if (terms.facts(key).is_fixed) return unsupported("a constant in a grouping set");
+  block.keys.clear();
+  for (const Written& key : written) {
+    if (terms.facts(key.term).is_fixed) return unsupported("a constant in a grouping set");
     const auto has_it = [&](const auto& set) {
-      return std::ranges::any_of(set, [&](auto at) { return written[at] == key; });
+      return std::ranges::any_of(set, [&](auto at) { return written[at].spelling == key.spelling; });
     };
-    Key& own = result.keys_[key];
+    Key& own = result.keys_[key.spelling];
     own.is_in_set = TH_TRY(in_sets(terms, number, sets, has_it));
-    totals.keys.push_back(TH_TRY(terms.constant({terms.type(key)})));
-    key = own.term = TH_TRY(terms.choose(own.is_in_set, key, totals.keys.back()));
+    const TermId null = TH_TRY(terms.constant({terms.type(key.term)}));
+    own.term = TH_TRY(terms.choose(own.is_in_set, key.term, null));
+    if (contains(block.keys, own.term)) continue;
+    block.keys.push_back(own.term);
+    totals.keys.push_back(null);
   }
   block.keys.push_back(number);
   totals.keys.push_back(number);
@@ -42,14 +47,14 @@ Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::sp
   return result;
 }
 
-std::optional<TermId> GroupingSets::find(TermId written) const {
-  const auto found = keys_.find(written);
+std::optional<TermId> GroupingSets::find(const std::string& spelling) const {
+  const auto found = keys_.find(spelling);
   return found != keys_.end() ? std::optional(found->second.term) : std::nullopt;
 }
 
-Result<TermId> GroupingSets::grouping(Terms& terms, std::span<const TermId> written) const {
+Result<TermId> GroupingSets::grouping(Terms& terms, std::span<const std::string> spellings) const {
   TermId bits = TH_TRY(terms.integer(0));
-  for (const TermId key : written) {
+  for (const std::string& key : spellings) {
     if (!keys_.contains(key)) return bad_sql("GROUPING takes keys of ROLLUP, CUBE or GROUPING SETS");
     const TermId doubled = TH_TRY(terms.arithmetic('+', bits, bits));
     bits = TH_TRY(terms.choose(keys_.at(key).is_in_set, doubled,

@@ -8,14 +8,21 @@ namespace th::query {
 // lack it. So hosts group once, by all keys, and the coordinator adds up each set from those groups.
 class GroupingSets {
  public:
-  // `written` are the terms of Select::groups, and the block has them as its keys.
-  static Result<GroupingSets> apply(Context& context, Block& block, std::span<const TermId> written,
+  // One of Select::groups. Keys are told apart by their spelling, since two that are one term for a row, such as `a`
+  // and `coalesce(a, 0)`, differ in the sets that lack `a`.
+  struct Written {
+    std::string spelling;
+    TermId term = 0;
+  };
+
+  // It sets the block's keys.
+  static Result<GroupingSets> apply(Context& context, Block& block, std::span<const Written> written,
                                     std::span<const std::vector<std::size_t>> sets);
 
-  // What a key has become, if the term is one.
-  std::optional<TermId> find(TermId written) const;
+  // What a key has become, if this is the spelling of one.
+  std::optional<TermId> find(const std::string& spelling) const;
   // A bit for each of the keys, which is set where the set lacks it.
-  Result<TermId> grouping(Terms& terms, std::span<const TermId> written) const;
+  Result<TermId> grouping(Terms& terms, std::span<const std::string> spellings) const;
 
  private:
   struct Key {
@@ -23,7 +30,7 @@ class GroupingSets {
     TermId term = 0;
   };
 
-  std::map<TermId, Key> keys_;
+  std::map<std::string, Key> keys_;
 };
 
 }  // namespace th::query

@@ -147,13 +147,16 @@ void Joins::find_primary_keys() {
 // Where a LEFT JOIN finds no row, the term must be null like the columns.
 bool Joins::is_pushable(TermId id, const Side& side) const {
   if (!side.source->is_stored() || context_.owners_of(id) != only(side.source->owner)) return false;
-  bool stays_null = true;
-  if (side.source->is_left)
-    context_.walk({&id, 1}, [&](TermId part) { return stays_null &= keeps_null(terms_[part].op); });
-  return stays_null;
+  // A row that the join drops may divide by zero.
+  const bool defers = context_.surroundings.remedies().splits && has_joins(context_, block_);
+  bool is_safe = true;
+  context_.walk({&id, 1}, [&](TermId part) {
+    return is_safe &= (!side.source->is_left || keeps_null(terms_[part].op)) && !(defers && terms_.is_failure(part));
+  });
+  return is_safe;
 }
 
-// A quotient would lose its exact value on the way, which only a key may.
+// A quotient is dear to send, so only a key is.
 void Joins::need(TermId id) {
   context_.walk({&id, 1}, [&](TermId part) {
     Side* const side = sole_side_of(part);

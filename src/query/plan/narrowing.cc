@@ -217,7 +217,8 @@ Result<Grouping> narrow_percentiles(Context& context, Block& block, absl::Functi
     for (const auto& [value, search] : searches) TH_TRY(search.prepare(context.terms, block, hash));
     Grouping grouping = TH_TRY(group());
     std::vector<TermId> columns = grouping.rows.columns;
-    columns.push_back(hash);
+    // The rows have the keys without the sign of a zero, which no hash sees.
+    columns.push_back(TH_TRY(hash_of(context.terms, std::span(columns).first(block.keys.size()))));
     grouping.rows = TH_TRY(project(context, std::move(grouping.rows), columns));
     const Relation* const rows = context.surroundings.rows_of(grouping.rows.tree);
     if (rows == nullptr) return grouping;

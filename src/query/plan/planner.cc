@@ -32,6 +32,26 @@ void move_conditions_of_keys(Context& context, Block& block) {
   block.having = std::move(having);
 }
 
+// The float of an extreme of quotients is the extreme of their floats, which hosts find far more cheaply, store, and
+// can rank by. So that is taken unless something computes with it.
+Result<> take_floats_of_extremes(Context& context, Block& block) {
+  Terms& terms = context.terms;
+  for (auto& [aggregate, result] : block.aggregates) {
+    if (!terms.is_packed(terms.type(result)) || (aggregate.fold != Fold::min && aggregate.fold != Fold::max)) continue;
+    const TermId as_float = TH_TRY(terms.only_float(result));
+    Block changed{.qualify = block.qualify, .outputs = block.outputs, .sorts = block.sorts};
+    if (block.is_limited() && !block.sorts.empty() && block.sorts[0].term == result) changed.sorts[0].term = as_float;
+    bool is_computed_with = false;
+    for (const std::vector<TermId>& used : {block.having, changed.last_terms()})
+      context.walk(used, [&](TermId id) { return is_computed_with |= id == result, id != as_float; });
+    if (is_computed_with) continue;
+    aggregate.term = TH_TRY(terms.only_float(aggregate.term));
+    result = as_float;
+    block.sorts = changed.sorts;
+  }
+  return {};
+}
+
 // The whole of the block's grouping as one stage, if hosts can do it.
 std::optional<Scan> as_one_scan(Context& context, const Block& block) {
   const Source& source = block.sources[0];
@@ -68,6 +88,7 @@ Result<> add_certain_groups(Context& context, const Block& block, Block::Certain
 }
 
 Result<Flow> plan_groups(Context& context, Block& block) {
+  TH_TRY(take_floats_of_extremes(context, block));
   std::optional<Scan> scan = as_one_scan(context, block);
   Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block));
   if (block.certain) TH_TRY(add_certain_groups(context, block, *block.certain, flow));
@@ -108,7 +129,7 @@ Result<> sort(Context& context, const Block& block, Flow& flow) {
   for (const auto [term, descending, nulls_first] : block.sorts) {
     const auto division = block.is_grouped ? division_of(context.terms, flow, term) : std::nullopt;
     plan.keys.push_back({static_cast<std::uint32_t>(columns.size()), descending, nulls_first, division.has_value()});
-    columns.push_back(term);
+    columns.push_back(division ? TH_TRY(context.terms.only_float(term)) : term);
     if (division) columns.insert(columns.end(), division->begin(), division->end());
   }
   const std::uint32_t first = columns.empty() ? 0 : TH_TRY(append(context, flow, columns));
@@ -154,8 +175,13 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
   block.limit = std::min(block.limit, most_rows);
   QueryPlan plan{.lists_rows = lists_rows(block)};
   std::vector<TermId> checked;
-  for (Block::Output output : block.outputs) {
+  for (Block::Output& given : block.outputs) {
+    Block::Output output = given;
     plan.headings.push_back(TH_TRY(heading_of(context, output)));
+    if (context.terms.type(output.term).kind == Kind::quotient) {
+      output.term = TH_TRY(context.terms.with_one_zero(TH_TRY(context.terms.only_float(output.term))));
+      if (!block.distinct) given.term = output.term;
+    }
     checked.push_back(output.term);
   }
   plan.tree = TH_TRY(project(context, TH_TRY(plan_block(context, std::move(block))), checked)).tree;

@@ -74,7 +74,7 @@ class Finder {
     // Hosts put a group without a score last.
     if (sort.nulls_first && terms_[sort.term].nullable) return false;
     ordering_.ascending = !sort.descending;
-    if (const Term& cast = terms_[sort.term]; cast.op == Op::to_real && terms_.type(cast.args[0]).is_float())
+    if (const Term& cast = terms_[sort.term]; cast.op == Op::to_real && terms_.type(cast.args[0]).is_float() && !column_of(sort.term))
       sort.term = cast.args[0];
     if (const std::optional<std::uint32_t> column = column_of(unscaled(sort.term))) {
       ordering_.first = ordering_.second = *column;
@@ -85,7 +85,7 @@ class Finder {
     if (is_average(term))
       return set_formula(abi::Formula::ratio, terms_[term.args[1]].args[0], terms_[term.args[1]].args[1]);
     if (term.op != Op::divide) return false;
-    // A division by zero gives an infinity, which is not last. Every group has a row.
+    // Every group has a row, so none is divided by zero.
     const auto operand = [&](TermId id) { return unscaled(terms_[id].op == Op::to_real ? terms_[id].args[0] : id); };
     const std::optional<std::uint32_t> divisor = column_of(operand(term.args[1]));
     return divisor && scan_.aggregates[*divisor].fold == Fold::count &&

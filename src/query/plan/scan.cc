@@ -32,7 +32,10 @@ class ScanPlanner {
     key_ = TH_TRY(column_of(context_, source_, schema.partition_by));
     std::optional<TermId> where =
         TH_TRY(push_filters(context_, source_.is_prepared() ? source_.before : scan_.where, schema, stage_.plan));
-    for (Scan::Aggregated& aggregate : scan_.aggregates) aggregate.once = counts_keys(context_, aggregate, key_);
+    for (Scan::Aggregated& aggregate : scan_.aggregates) {
+      aggregate.once = counts_keys(context_, aggregate, key_);
+      if (aggregate.distinct || aggregate.fold > Fold::sum) aggregate.term = TH_TRY(terms_.packed(aggregate.term));
+    }
     std::optional<abi::Ordering> ordering =
         scan_.lists_rows ? TH_TRY(find_top_rows(context_, scan_, by_partition_)) : find_ordering(terms_, scan_);
     if (source_.is_prepared()) {
@@ -63,9 +66,10 @@ class ScanPlanner {
         return each.tally == tally && each.fold <= Fold::sum;
       };
       if (std::ranges::any_of(stage_.aggregates, needs_all)) continue;
-      // The values of a key or of an index are known to be many.
+      // Quotients, and the values of a key or of an index, are known to be many.
       const Schema& schema = *source_.table.schema;
       const auto has_many_values = [&](const Scan::Aggregated& each) {
+        if (is_call(terms_[each.term], Function::pack_quotient)) return true;
         const Column* const column = context_.input_of(each.term).stored;
         return column != nullptr && each.fold > Fold::sum && column->type == ColumnType::string &&
                (contains(schema.primary_key, column->id) || contains(schema.indexes, column->id));
@@ -84,12 +88,14 @@ class ScanPlanner {
     if (std::cmp_greater(std::ranges::count_if(scan_.aggregates, needs_values), kMostDistinct))
       return bad_sql("it may have {} aggregates with DISTINCT, or of strings", kMostDistinct);
     RowPlan::Tally& groups = rows_.tallies.emplace_back();
-    for (const TermId key : scan_.keys) {
+    std::vector<TermId> keys = scan_.keys;
+    for (TermId& key : keys) {
+      key = TH_TRY(terms_.packed(key));
       groups.keys.push_back(of_rows(scan_.folds_zeros ? key : TH_TRY(terms_.cell_if_float(key))));
       stage_.key_types.push_back(terms_.type(key));
     }
     const auto needs_bytes = [this](TermId key) { return terms_[key].nullable && terms_.type(key).kind != Kind::text; };
-    groups.composite = groups.keys.size() > 1 || std::ranges::any_of(scan_.keys, needs_bytes) ||
+    groups.composite = groups.keys.size() > 1 || std::ranges::any_of(keys, needs_bytes) ||
                        (!groups.keys.empty() && std::ranges::any_of(scan_.aggregates, needs_values));
     if (ranking) std::ignore = place(scan_.aggregates[*ranking], one);
     for (const Scan::Aggregated& aggregate : scan_.aggregates) stage_.aggregates.push_back(place(aggregate, one));
@@ -158,7 +164,7 @@ class ScanPlanner {
   Flow finish() {
     std::vector<TermId> columns = scan_.keys;
     for (const std::uint32_t key : by_partition_.descending) columns[key] = kNoTerm;
-    // Those that only sort rows are computed again, since a quotient here has lost its exact value.
+    // Those that only sort rows are computed again.
     for (TermId& key : columns) key = scan_.lists_rows && key != kNoTerm && terms_[key].op != Op::input ? kNoTerm : key;
     for (const Scan::Aggregated& aggregate : scan_.aggregates) columns.push_back(aggregate.result);
     rows_.by_partition.set(context_.level, std::move(by_partition_));

@@ -42,6 +42,8 @@ Result<TermId> Outside::find(const Syntax& name) {
   return domain_->columns[place];
 }
 
+bool Outside::sees(const Syntax& name) const { return scope_.sees(name, sees_tables_); }
+
 void Scope::swap_tables(std::size_t first, std::size_t middle) {
   std::vector<Named> swapped;
   for (const auto [from, to] : {std::pair(0UZ, first), {middle, tables_.size()}, {first, middle}})
@@ -88,7 +90,7 @@ Result<Scope::Found> Scope::find_in(Named& table, const std::string& name) {
 }
 
 Result<Scope::Found> Scope::find(const Syntax& name, std::size_t first, std::size_t end) {
-  std::array<std::vector<Found>, 2> found;  // The loose ones count only if there are no others.
+  std::array<std::vector<Found>, 2> found;  // The loose ones count only if no scope has others.
   for (std::size_t at = first; at < std::min(end, tables_.size()); ++at) {
     if (!name.owner.empty() && !absl::EqualsIgnoreCase(name.owner, tables_[at].alias)) continue;
     Found own = TH_TRY(find_in(tables_[at], name.name));
@@ -96,12 +98,21 @@ Result<Scope::Found> Scope::find(const Syntax& name, std::size_t first, std::siz
     if (own.column != nullptr && (!own.column->is_merged || !name.owner.empty()))
       found[own.is_loose ? 1 : 0].push_back(own);
   }
-  const std::vector<Found>& best = found[found[0].empty() ? 1 : 0];
+  const bool may_be_outer = outer_ != nullptr && name.owner.empty() && first == 0 && end == SIZE_MAX;
+  const bool is_loose = found[0].empty() && !found[1].empty() && !(may_be_outer && outer_->sees(name));
+  const std::vector<Found>& best = found[is_loose ? 1 : 0];
   if (best.size() > 1) return ambiguous(name.name);
   return best.empty() ? Found() : best[0];
 }
 
+bool Scope::sees(const Syntax& name, bool sees_tables) {
+  const auto is_named = [&](const Name& column) { return absl::EqualsIgnoreCase(column.name, name.name); };
+  const auto has_it = [&](const Named& table) { return std::ranges::any_of(table.columns, is_named); };
+  return (sees_tables && std::ranges::any_of(tables_, has_it)) || (outer_ != nullptr && outer_->sees(name));
+}
+
 Result<TermId> Scope::find_outside(const Syntax& name, bool sees_tables) {
+  ++uses_.outer;
   const bool has_owner = name.owner.empty() || (sees_tables && has_table(name.owner));
   if (outer_ != nullptr && (name.owner.empty() || !has_owner)) return outer_->find(name);
   if (!has_owner) return no_table(name.owner);
@@ -111,6 +122,22 @@ Result<TermId> Scope::find_outside(const Syntax& name, bool sees_tables) {
 Result<TermId> Scope::term_of(const Name& column) {
   if (const Term* const input = std::get_if<Term>(&column.value)) return terms_.add(*input);
   return std::get<TermId>(column.value);
+}
+
+Result<TermId> Scope::term_of(const Found& found) {
+  ++uses_.own;
+  return found.joint ? *found.joint : term_of(*found.column);
+}
+
+Result<TermId> Scope::mark_of_rows(const std::string& owner) {
+  ++uses_.own;
+  const auto table =
+      std::ranges::find_if(tables_, [&](const Named& each) { return absl::EqualsIgnoreCase(each.alias, owner); });
+  if (table == tables_.end()) return no_table(owner);
+  if (table->is_in_every_row) return terms_.integer(1);
+  const auto mark = std::ranges::find_if(table->columns, &Name::marks_rows);
+  if (mark != table->columns.end()) return term_of(*mark);
+  return unsupported("count(name.*) of a subquery in an outer join whose columns may all be null");
 }
 
 Result<std::vector<Block::Output>> Scope::all_columns(const std::string& owner) {
@@ -131,7 +158,7 @@ Result<std::vector<Block::Output>> Scope::all_names() {
   std::vector<Block::Output> all;
   for (const Named& table : tables_) {
     for (const Name& column : table.columns) {
-      all.push_back({column.name, TH_TRY(term_of(column)), column.declared, table.alias, column.is_merged});
+      all.push_back({column.name, TH_TRY(term_of(column)), column.declared, table.alias, column.is_merged, column.marks_rows});
       if (column.joint) all.push_back({.term = *column.joint, .table = table.alias, .is_joint = true});
     }
   }

@@ -20,6 +20,8 @@ class Outside {
   bool is_used() const { return is_used_; }
 
   Result<TermId> find(const Syntax& name);
+  // As Scope::sees().
+  bool sees(const Syntax& name) const;
 
  private:
   Context& context_;
@@ -39,11 +41,18 @@ class Scope {
     Oid declared = 0;             // See Block::Output.
     bool is_merged = false;       // USING has made it one with a column to its left.
     std::optional<TermId> joint;  // Of a column that it was made one with: its value without the table's name.
+    bool marks_rows = false;      // It is null only where an outer join has found no row of its table.
   };
   struct Found {
     Name* column = nullptr;
     bool is_loose = false;  // It differs from the name in more than case, as by an underscore.
     std::optional<TermId> joint;
+  };
+
+  // How often its own columns and outer ones have been named.
+  struct Uses {
+    std::size_t own = 0;
+    std::size_t outer = 0;
   };
 
   // `outer` may be null.
@@ -54,6 +63,8 @@ class Scope {
   // `schema` is null unless these are its columns.
   Result<> add_table(std::string alias, std::vector<Name> columns, const Schema* schema);
   std::size_t tables() const { return tables_.size(); }
+  // No outer join leaves out the table that was last added.
+  void note_table_in_every_row() { tables_.back().is_in_every_row = true; }
   // Moves the tables from `middle` on to the place `first`.
   void swap_tables(std::size_t first, std::size_t middle);
   // Those that tables from `first` to `middle` share with the tables after them.
@@ -61,10 +72,15 @@ class Scope {
 
   // Among the tables from `first` to `end`. The column is null if there is none.
   Result<Found> find(const Syntax& name, std::size_t first = 0, std::size_t end = SIZE_MAX);
+  // Whether a column here or outside has this name, but for its case.
+  bool sees(const Syntax& name, bool sees_tables = true);
   // For a name that is none of its own.
   Result<TermId> find_outside(const Syntax& name, bool sees_tables = true);
   Result<TermId> term_of(const Name& column);
-  Result<TermId> term_of(const Found& found) { return found.joint ? *found.joint : term_of(*found.column); }
+  Result<TermId> term_of(const Found& found);
+  Uses uses() const { return uses_; }
+  // For count(owner.*): a value that is null only where an outer join has found no row.
+  Result<TermId> mark_of_rows(const std::string& owner);
   // What `*` or `owner.*` stands for.
   Result<std::vector<Block::Output>> all_columns(const std::string& owner);
   // All that can be named, for a join in brackets.
@@ -75,6 +91,7 @@ class Scope {
     std::string alias;
     std::vector<Name> columns;
     std::optional<ColumnNames> loose;
+    bool is_in_every_row = false;
   };
 
   static Result<Found> find_in(Named& table, const std::string& name);
@@ -83,6 +100,7 @@ class Scope {
   Terms& terms_;
   Outside* const outer_;
   std::vector<Named> tables_;
+  Uses uses_;
 };
 
 }  // namespace th::query

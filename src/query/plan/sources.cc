@@ -29,6 +29,8 @@ class SourceBinder {
            : !from.selects.empty() ? add_selects(from, is_alone)
            : from.recursion != 0   ? add_last_step(from)
                                    : add_table(from));
+    const bool is_bracket = !from.selects.empty() && from.selects[0]->is_bracket;
+    if (!is_left(from) && !is_bracket) scope_.note_table_in_every_row();
     const std::vector<TermId> on = TH_TRY(bind_conditions(from, first_own));
     std::ranges::copy(on, std::back_inserter(is_left(from) ? block_.sources.back().on : block_.where));
     return {};
@@ -36,8 +38,10 @@ class SourceBinder {
 
   Result<> add_full_join(const From& left, const From& right) {
     std::array<Block, 2> sides;
+    Outside outside(context_, scope_, /*sees_tables=*/false);
     for (std::size_t at = 0; const From* const from : {&left, &right})
-      sides[at++] = TH_TRY(bind_select(context_, *from->selects[0]));
+      sides[at++] = TH_TRY(bind_select(context_, *from->selects[0], scope_.has_outside() ? &outside : nullptr));
+    if (outside.is_used()) return unsupported("an outer column in a side of a FULL JOIN");
     const std::array outputs{sides[0].outputs, sides[1].outputs};
     const Source& source =
         block_.sources.emplace_back(TH_TRY(full_join_source(context_, std::move(sides[0]), std::move(sides[1]))));
@@ -98,6 +102,7 @@ class SourceBinder {
     for (std::size_t at = 0; at < outputs.size(); ++at) {
       const Block::Output& output = outputs[at];
       Scope::Name name{output.name, output.term, output.declared, output.is_merged};
+      name.marks_rows = from.selects[0]->is_bracket ? output.marks_rows : !terms_[output.term].nullable;
       if (!columns.empty()) name.value = columns[at];
       output.is_joint ? void(names.back().joint = TH_TRY(scope_.term_of(name))) : names.push_back(std::move(name));
       if (from.selects[0]->is_bracket && (at + 1 == outputs.size() || outputs[at + 1].table != output.table))
@@ -114,7 +119,7 @@ class SourceBinder {
     const auto add_column = [&](std::string name, Type type, bool nullable, Context::Input input) {
       input.owner = source.owner;
       source.columns.push_back(context_.numbered({Op::input, type, nullable || source.is_left}, input));
-      names.push_back({std::move(name), source.columns.back()});
+      names.push_back({.name = std::move(name), .value = source.columns.back(), .marks_rows = !nullable});
     };
     if (table.memory != nullptr) {
       for (std::size_t at = 0; const std::string& name : table.memory->names)
@@ -190,8 +195,11 @@ class SourceBinder {
     }
     Outputs outputs = branches[0].outputs;
     for (const Block& branch : branches) {
-      for (std::size_t at = 0; at < std::min(outputs.size(), branch.outputs.size()); ++at)
-        outputs[at].declared = outputs[at].declared == branch.outputs[at].declared ? outputs[at].declared : 0;
+      for (std::size_t at = 0; at < std::min(outputs.size(), branch.outputs.size()); ++at) {
+        if (outputs[at].declared != branch.outputs[at].declared) outputs[at].declared = 0;
+        // From here on its term says only whether it may be null.
+        if (terms_[branch.outputs[at].term].nullable) outputs[at].term = branch.outputs[at].term;
+      }
     }
     Source& source = block_.sources.emplace_back(
         TH_TRY(outside.domain() ? dependent_source(context_, std::move(branches), *outside.domain(), is_left(from))

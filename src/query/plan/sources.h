@@ -8,7 +8,7 @@ namespace th::query {
 // What a SELECT does with the rows of its FROM.
 struct UseOfRows {
   bool changes_them = false;  // By groups of its own, or by a series.
-  bool shows_order = false;   // In an aggregate.
+  bool shows_order = false;   // In an aggregate, a window or DISTINCT ON.
 };
 
 // Gives a new block the sources of FROM and the conditions of their joins, and the scope their columns.

@@ -70,6 +70,16 @@ std::unexpected<Error> months_only_as_constants() {
   return unsupported("an interval of months or years that is not a constant added to a time");
 }
 
+std::optional<Term> complement_of(const Term& test) {
+  const Int128 low = test.low.value();
+  const Int128 high = test.high.value();
+  if (test.op != Op::within || (low > -kUnbounded && high < kUnbounded)) return std::nullopt;
+  Term rest = test;
+  rest.low = Wide::of(low <= -kUnbounded ? high + 1 : -kUnbounded);
+  rest.high = Wide::of(low <= -kUnbounded ? kUnbounded : low - 1);
+  return rest;
+}
+
 Terms::Terms(Level level, absl::TimeZone zone, std::int64_t now_us)
     : level_(level), zone_(zone), now_(absl::FromUnixMicros(now_us)) {
   if (zone != absl::UTCTimeZone()) transitions_ = transitions_of(zone);
@@ -105,8 +115,9 @@ Result<TermId> Terms::add(Term term) {
 Result<Term> Terms::fold(Term term) const {
   std::vector<Term> list;
   std::map<TermId, TermId> copied;
-  for (TermId& arg : term.args) arg = copy(arg, list, copied);
-  list.push_back(std::move(term));
+  Term root = term;
+  for (TermId& arg : root.args) arg = copy(arg, list, copied);
+  list.push_back(std::move(root));
   Meter meter(kFoldingAllowance);
   const auto last = static_cast<TermId>(list.size() - 1);
   Evaluator<Int128> evaluator(list, {&last, 1}, meter);
@@ -114,7 +125,11 @@ Result<Term> Terms::fold(Term term) const {
   TH_TRY(evaluator.run({}, 1, dictionaries));
   const Cells<Int128> cell = evaluator[last];
   const Type result = list.back().type;
-  if ((*cell.flags & kOverflow) != 0) return overflow();
+  if ((*cell.flags & kOverflow) != 0) {
+    // It fails only where its value is used, and even IS NULL has to look at it.
+    term.nullable = true;
+    return term;
+  }
   if (*cell.flags != 0) return term_of({result});
   if (result.kind != Kind::text) return term_of({result, *cell.values});
   return term_of({result, 0, std::string(dictionaries.texts()[static_cast<std::int64_t>(*cell.values)])});
@@ -122,15 +137,22 @@ Result<Term> Terms::fold(Term term) const {
 
 TermId Terms::copy(TermId id, std::vector<Term>& list, std::map<TermId, TermId>& copied) const {
   if (const auto found = copied.find(id); found != copied.end()) return found->second;
-  std::vector<TermId> args = terms_[id].args;
-  for (TermId& arg : args) arg = copy(arg, list, copied);
-  list.emplace_back(terms_[id]).args = std::move(args);
+  // The float of a plain division is spared the work on its exact value.
+  const TermId inner = terms_[id].op == Op::to_real && type(id) == kReal ? terms_[id].args[0] : id;
+  const bool is_plain =
+      terms_[inner].op == Op::divide && type(terms_[inner].args[0]).kind == Kind::exact && !copied.contains(inner);
+  Term term = terms_[is_plain ? inner : id];
+  term.type = type(id);
+  for (TermId& arg : term.args) arg = copy(arg, list, copied);
+  list.push_back(std::move(term));
   return copied[id] = static_cast<TermId>(list.size() - 1);
 }
 
 Result<TermId> Terms::constant(Constant constant) {
   if (constant.text.size() > abi::kMaxStringBytes) return bad_sql("a string may have {} bytes", abi::kMaxStringBytes);
-  return add(term_of(std::move(constant)));
+  if (!is_packed(constant.type) || !constant.value) return add(term_of(std::move(constant)));
+  constant.type = kText;
+  return call(Function::unpack_quotient, {TH_TRY(add(term_of(std::move(constant))))}, "a quotient", {.type = kQuotient});
 }
 
 Result<> Terms::needs_upgrade(std::string_view what) const {
@@ -168,7 +190,12 @@ Result<TermId> Terms::with_one_zero(TermId id) {
 
 Result<TermId> Terms::as_quotient_if_float(TermId id) {
   if (type(id) != kReal) return id;
-  return add({.op = Op::to_real, .type = kQuotient, .args = {id}, .low = {1}});
+  return add({.op = Op::to_real, .type = kQuotient, .args = {id}, .low = {1}, .high = {is_packed(kQuotient) ? 1 : 0}});
+}
+
+Result<TermId> Terms::packed(TermId id) {
+  if (!is_packed(type(id))) return id;
+  return add({.op = Op::call, .type = kText, .args = {id}, .low = {std::to_underlying(Function::pack_quotient)}});
 }
 
 Result<TermId> Terms::local(TermId id, std::string_view what) {
@@ -272,6 +299,20 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   if (is_of_time(a) || is_of_time(b)) return time_arithmetic(*this, sign, a, b);
   a = TH_TRY(number(a, what));
   b = TH_TRY(number(b, what));
+  return unguarded_arithmetic(sign, a, sign == '/' || sign == '%' ? TH_TRY(unless_zero(b, a)) : b);
+}
+
+// A null may be divided by zero. It is made of terms that the hosts of level 3 know too.
+Result<TermId> Terms::unless_zero(TermId divisor, TermId dividend) {
+  if (facts_[divisor].is_never_zero) return divisor;
+  const TermId zero = TH_TRY(integer(0));
+  TermId fails = TH_TRY(compare("=", divisor, zero));
+  if (terms_[dividend].nullable) fails = TH_TRY(join(Op::all, fails, TH_TRY(negate(TH_TRY(is_null(dividend))))));
+  return choose(fails, TH_TRY(call(Function::whole_quotient, {zero, zero}, "a division")), divisor);
+}
+
+Result<TermId> Terms::unguarded_arithmetic(char sign, TermId a, TermId b) {
+  const std::string_view what(&sign, 1);
   // A rounded quotient and a rate soon have more digits than a row's cell, so their product is a quotient again.
   const auto outgrows = [this](TermId one, TermId other) {
     return facts_[one].is_divided && facts_[one].is_of_row && type(one).kind == Kind::exact && type(other).scale > 0;
@@ -288,7 +329,7 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   const auto op = static_cast<Op>(std::to_underlying(Op::add) + std::string_view("+-*/%").find(sign));
   const bool is_never_zero = terms_[b].op == Op::constant && comparable(terms_[b].low.value(), type(b)) != 0;
   const Wide heeds_sign{op == Op::divide && !is_never_zero ? 1 : 0};
-  return add({op, type(a), /*nullable=*/op == Op::remainder && !is_never_zero, {a, b}, heeds_sign});
+  return add({op, type(a), /*nullable=*/false, {a, b}, heeds_sign});
 }
 
 // Unlike 0 - x, it turns the sign of a float's zero.
@@ -300,13 +341,7 @@ Result<TermId> Terms::opposite(TermId id) {
 Result<TermId> Terms::round(TermId id, Rounding rounding, int digits) {
   if (type(id).kind == Kind::exact && type(id).scale <= digits) return id;
   const Type exact{Kind::exact, static_cast<std::uint8_t>(digits)};
-  return round_to(facts_[id].is_finite && type(id) != kReal ? exact : type(id), id, rounding, digits);
-}
-
-Result<TermId> Terms::only_float(TermId id) {
-  const Term& term = terms_[id];
-  if (term.op != Op::divide || type(term.args[0]).kind != Kind::exact) return convert(id, kReal, "a sum");
-  return add({.op = Op::divide, .type = kReal, .args = term.args, .low = term.low});
+  return round_to(type(id) == kReal ? kReal : exact, id, rounding, digits);
 }
 
 Result<TermId> Terms::to_exact(TermId id, int scale) {
@@ -325,7 +360,11 @@ Result<TermId> Terms::within(TermId id, Int128 low, Int128 high) {
 
 Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
   if (sign == "<>") return negate(TH_TRY(compare("=", a, b)));
-  if (sign == "<=" || sign == ">=") return negate(TH_TRY(compare(sign == "<=" ? ">" : "<", a, b)));
+  if (sign == "<=" || sign == ">=") {
+    const TermId beyond = TH_TRY(compare(sign == "<=" ? ">" : "<", a, b));
+    std::optional<Term> rest = complement_of(terms_[beyond]);
+    return rest ? add(*std::move(rest)) : negate(beyond);
+  }
   // So that a scan can apply `score > 1 / 3`.
   if (type(a).is_float() && type(b).is_float()) std::tie(a, b) = TH_TRY(unify(a, b, "a comparison"));
   const bool is_flipped = constant_at(a) && !constant_at(b);
@@ -409,14 +448,7 @@ Result<TermId> Terms::is_null(TermId id) {
 }
 
 Result<TermId> Terms::negate(TermId id) {
-  id = TH_TRY(condition(id, "NOT"));
-  const Term& term = terms_[id];
-  if (term.op == Op::negation) return term.args[0];
-  if (term.op == Op::within && term.low.value() <= -kUnbounded)
-    return within(term.args[0], term.high.value() + 1, kUnbounded);
-  if (term.op == Op::within && term.high.value() >= kUnbounded)
-    return within(term.args[0], -kUnbounded, term.low.value() - 1);
-  return add({.op = Op::negation, .type = kBoolean, .args = {id}});
+  return add({.op = Op::negation, .type = kBoolean, .args = {TH_TRY(condition(id, "NOT"))}});
 }
 
 Result<TermId> Terms::join(Op op, TermId a, TermId b) {

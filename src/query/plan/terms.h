@@ -12,10 +12,13 @@ namespace th::query {
 
 std::unexpected<Error> mismatch(std::string_view what, Type a, Type b);
 std::unexpected<Error> months_only_as_constants();
+// Of an Op::within that has only one end: the range of all other values.
+std::optional<Term> complement_of(const Term& test);
 
 // The terms of one query, made by SQL's rules for types. Equal terms have one id, which is how an expression is found
-// in GROUP BY. Those of constants are computed at once, but for quotients. A comparison with a constant becomes a range
-// of the other side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. One thread.
+// in GROUP BY. Those of constants are computed at once, but for quotients and those that fail. A comparison with a constant becomes a range
+// of the other side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. No term is
+// made of the parts of its arguments, as one may be the key of a group, which has no parts. One thread.
 class Terms {
  public:
   // Of a list, those that do not have its subject's type. Each is looked up among all terms.
@@ -52,6 +55,10 @@ class Terms {
   Result<TermId> with_one_zero(TermId id);
   // As a quotient, a float can become exact: by the digits that it prints.
   Result<TermId> as_quotient_if_float(TermId id);
+  // Whether values of the type leave their expression as texts, which keep their exact value. See packing_step.h.
+  bool is_packed(Type type) const { return type.kind == Kind::quotient && level_ >= kPinningLevel; }
+  // That text. Any other value stays as it is.
+  Result<TermId> packed(TermId id);
 
   // Outside UTC, instants and local times are two types, and the session's zone converts them.
   bool has_zone() const { return !transitions_.empty(); }
@@ -75,13 +82,17 @@ class Terms {
   Result<TermId> number(TermId id, std::string_view what);
   Result<TermId> time(TermId id, std::string_view what);
 
+  // A division by zero is an overflow.
   Result<TermId> arithmetic(char sign, TermId a, TermId b);
+  // Of two numbers, where the caller passes over a division by zero.
+  Result<TermId> unguarded_arithmetic(char sign, TermId a, TermId b);
+  // Whether it is what a division by zero gives.
+  bool is_failure(TermId id) const { return is_call(terms_[id], Function::whole_quotient) && facts_[id].is_fixed; }
   Result<TermId> opposite(TermId id);
-  // A quotient becomes exact, unless it may have divided by zero.
+  // A quotient becomes exact.
   Result<TermId> round(TermId id, Rounding rounding, int digits);
-  // Of a quotient. A plain division is then spared the work on its exact value.
-  Result<TermId> only_float(TermId id);
-  // Of an exact number or a quotient, to the nearest. A division by zero is an overflow.
+  Result<TermId> only_float(TermId id) { return convert(id, {Kind::real}, "an aggregate"); }
+  // Of an exact number or a quotient, to the nearest.
   Result<TermId> to_exact(TermId id, int scale);
   Result<TermId> compare(std::string_view sign, TermId a, TermId b);
   // Of its cells, with both ends.
@@ -99,6 +110,7 @@ class Terms {
 
  private:
   Result<Term> fold(Term term) const;
+  Result<TermId> unless_zero(TermId divisor, TermId dividend);
   Result<TermId> long_constant(Int128 units, Type type);
   Result<TermId> listed_quotient(TermId id, std::vector<Constant> items);
   Result<TermId> or_one_of(TermId test, TermId id, std::vector<Constant> items);

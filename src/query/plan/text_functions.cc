@@ -128,18 +128,14 @@ Result<TermId> overlay(const Invocation& call) {
 
 // The grammar turns SIMILAR TO into ~ with this.
 Result<TermId> similar_to_expression(const Invocation& call) {
+  // An escape or a class in brackets, which are kept, or else one character.
+  static const re2::LazyRE2 kPart{R"((?s)(\\.|\[\^?\]?(?:\[:\w+:\]|\\.|[^\]])*\]|.))"};
+  const std::string pattern = TH_TRY(pattern_at(call.terms, call.args[0], "SIMILAR TO"));
   std::string expression = "(?s)^(?:";
-  bool is_in_class = false;
-  bool is_escaped = false;
-  for (const char each : TH_TRY(pattern_at(call.terms, call.args[0], "SIMILAR TO"))) {
-    const bool is_plain = std::exchange(is_escaped, !is_escaped && each == '\\');
-    if (!is_plain) is_in_class = each == '[' || (is_in_class && each != ']');
-    if (is_plain || is_in_class) {
-      expression += each;
-    } else {
-      if (std::string_view(".^$").contains(each)) expression += '\\';
-      expression += each == '%' ? ".*" : std::string(1, each == '_' ? '.' : each);
-    }
+  re2::StringPiece rest = pattern;
+  for (std::string part; re2::RE2::Consume(&rest, *kPart, &part);) {
+    if (part == "." || part == "^" || part == "$") expression += '\\';
+    expression += part == "%" ? ".*" : part == "_" ? "." : part;
   }
   return text_constant(call.terms, expression + ")$");
 }

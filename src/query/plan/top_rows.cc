@@ -11,13 +11,15 @@ Result<TermId> score_of(Terms& terms, std::span<const SortTerm> sorts) {
   const auto [term, descending, nulls_first] = sorts[0];
   if (nulls_first && terms[term].nullable) return terms.is_null(term);
   if (terms.type(term).kind == Kind::text) return terms.integer(0);
-  return descending ? term : reversed(terms, term);
+  if (!descending) return reversed(terms, term);
+  return terms.type(term).is_float() ? terms.only_float(term) : term;
 }
 
 Result<std::vector<TermId>> keys_of(Terms& terms, std::span<const SortTerm> sorts,
                                     std::vector<std::uint32_t>& flipped) {
   std::vector<TermId> keys;
-  for (const auto [term, descending, nulls_first] : sorts) {
+  for (const auto [value, descending, nulls_first] : sorts) {
+    const TermId term = TH_TRY(terms.packed(value));
     if (nulls_first && terms[term].nullable) keys.push_back(TH_TRY(terms.negate(TH_TRY(terms.is_null(term)))));
     const bool is_text = terms.type(term).kind == Kind::text;
     if (descending && is_text) flipped.push_back(keys.size());

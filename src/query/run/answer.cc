@@ -11,14 +11,14 @@ namespace {
 
 void append_text(std::string& out, std::string_view text) { append_json(out, {.type = ColumnType::string}, text); }
 
+// JSON has no infinity and no NaN.
+bool has_json(Int128 value, Type type) { return !type.is_float() || std::isfinite(real_of(value)); }
+
 void append_cell(std::string& out, Int128 value, Type type) {
   const auto narrow = static_cast<std::int64_t>(value);
   if (type.kind == Kind::exact) return append_decimal(out, value, type.scale);
   if (type.kind == Kind::boolean) return append_json(out, {.type = ColumnType::boolean}, narrow);
-  if (type.is_float()) {
-    const double number = real_of(printable(value, type));
-    return append_json(out, {.type = ColumnType::float64}, std::isfinite(number) ? number : Value());
-  }
+  if (type.is_float()) return append_json(out, {.type = ColumnType::float64}, real_of(value));
   if (type.kind == Kind::interval || type.kind == Kind::time_of_day) {
     append_as_text(out += '"', value, type);
     return void(out += '"');
@@ -50,6 +50,7 @@ class JsonWriter {
       TH_TRY(grow_to(out_.size() + json_size_of(column.text_at(row))));
       append_text(out_, column.text_at(row));
     } else {
+      if (!has_json(column.cells[row], column.type)) return overflow();
       append_cell(out_, column.cells[row], column.type);
     }
     return grow_to(out_.size());
@@ -65,7 +66,7 @@ class JsonWriter {
         text ? append_text(out_, *text) : void(out_ += "null");
       } else {
         const std::optional<Int128> cell = read_cell(*text, type);
-        if (!cell) return overflow();
+        if (!cell || !has_json(*cell, type)) return overflow();
         append_cell(out_, *cell, type);
       }
       TH_TRY(grow_to(out_.size()));

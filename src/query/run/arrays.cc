@@ -144,6 +144,7 @@ std::optional<std::string> read_array(std::string_view text, Type type) {
   const Type wanted = element_of(type);
   for (std::optional<std::string>& element : *elements) {
     if (!element || wanted == kText) continue;
+    if (wanted.kind == Kind::exact) element = without_exponent(*element);
     const std::optional<Int128> cell = read_cell(*element, wanted);
     const std::size_t digits = element->size() - std::min(element->find('.'), element->size() - 1) - 1;
     if (!cell || (wanted.kind == Kind::exact && digits > wanted.scale)) return std::nullopt;

@@ -24,7 +24,7 @@ namespace {
 using enum Function;
 
 // In the order of Function.
-constexpr std::array<std::string_view, std::to_underlying(to_float4) + 1> kSignatures{
+constexpr std::array<std::string_view, std::to_underlying(unpack_quotient) + 1> kSignatures{
     // Of times.
     "tt", "tt", "tit", "iiid", "ts",
     // Of any type.
@@ -36,7 +36,9 @@ constexpr std::array<std::string_view, std::to_underlying(to_float4) + 1> kSigna
     "sis", "sis", "sss", "sss", "ssis", "ssss", "siss", "siss", "sis",
     // Structured.
     "aa", "*s", "aa", "ai", "aib", "ais", "*ai", "ass", "aaa", "aiia", "aab", "ssa", "ia", "ai", "ii", "*s", "ss", "sa",
-    "*a", "iii", "iii", "ss", "ssss", "ff"};
+    "*a", "iii", "iii", "ss", "ssss", "ff",
+    // Of quotients.
+    "ns", "sn"};
 
 // Bounds the time that one byte of a string takes.
 constexpr int kMostExpressionSteps = 1000;
@@ -201,7 +203,7 @@ bool is_sound_call(const Term& term, std::span<const Type> args) {
   const auto function = static_cast<Function>(term.low.low);
   const std::string_view letters = signature_of(function);
   if (!std::ranges::equal(args, letters.substr(0, letters.size() - 1), is_of_letter) ||
-      !is_of_letter(term.type, letters.back()) || term.type.kind == Kind::quotient)
+      !is_of_letter(term.type, letters.back()) || (term.type.kind == Kind::quotient) != (function == unpack_quotient))
     return false;
   if (function == label || function == key_of_label) return term.list.size() == term.texts.size();
   if (function == format_time) return is_sound_format(term.list, term.texts);

@@ -96,6 +96,9 @@ enum class Function : std::uint8_t {
   md5,
   translate,
   to_float4,
+  // These two are in packing_step.h. No plan has them before level 4.
+  pack_quotient,
+  unpack_quotient,
 };
 
 // A letter for each argument, and last one for the result: `s` is a string, `i` an integer, `f` a float, `b` a boolean,

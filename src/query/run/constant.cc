@@ -15,7 +15,10 @@ namespace {
 
 std::optional<Constant> read_exact(std::string_view text) {
   const bool is_negative = text.starts_with('-');
-  text.remove_prefix(is_negative ? 1 : 0);
+  text.remove_prefix(is_negative || text.starts_with('+') ? 1 : 0);
+  // Zeros at its ends do not count towards its length.
+  while (text.size() > kMostDigits && text.starts_with('0')) text.remove_prefix(1);
+  while (text.size() > kMostDigits + 1 && text.ends_with('0') && text.contains('.')) text.remove_suffix(1);
   const std::size_t point = text.find('.');
   const std::size_t digits = text.size() - (point != std::string_view::npos ? 1 : 0);
   if (digits == 0 || digits > kMostDigits) return std::nullopt;
@@ -37,7 +40,9 @@ Result<Constant> read_real(std::string_view text) {
 
 Result<Constant> read_number(std::string_view text) {
   if (std::optional<Constant> exact = read_exact(text)) return *std::move(exact);
-  return read_real(text);
+  if (text.size() > kMostDigits && text.find_first_not_of("+-.0123456789") == std::string_view::npos)
+    return bad_sql("{} has over {} digits; with an exponent such as e0 it is a float", quoted_text(text), kMostDigits);
+  return bad_sql("{} is not a number", quoted_text(text));
 }
 
 Result<Constant> read_time(std::string_view text, Kind kind, absl::TimeZone zone) {
@@ -129,7 +134,8 @@ std::string_view name_of(Type type) {
 Result<Constant> constant_of(const Literal& literal) {
   if (const std::uint32_t number = parameter_of(literal))
     return Constant{.type = {Kind::text}, .value = 0, .parameter = number};
-  return literal.is_text ? Constant{{Kind::text}, 0, literal.text} : read_number(literal.text);
+  if (literal.is_text) return Constant{{Kind::text}, 0, literal.text};
+  return literal.text.find_first_of("eE") != std::string::npos ? read_real(literal.text) : read_number(literal.text);
 }
 
 Type type_for_quoted(Type one, Type other) {
@@ -140,7 +146,7 @@ Type type_for_quoted(Type one, Type other) {
 Result<Constant> read_as(Constant constant, Kind kind, absl::TimeZone zone) {
   if (constant.type != kText || !constant.value || kind == Kind::text || kind == Kind::unknown) return constant;
   if (kind == Kind::real) return read_real(constant.text);
-  if (Type{kind}.is_number()) return read_number(constant.text);
+  if (Type{kind}.is_number()) return read_number(without_exponent(trimmed(constant.text)));
   if (Type{kind}.is_time()) return read_time(constant.text, kind, zone);
   if (kind == Kind::interval) return read_interval(constant.text);
   if (kind == Kind::time_of_day) return read_time_of_day(constant.text);

@@ -17,7 +17,7 @@ struct Constant {
 
 std::string_view name_of(Type type);
 
-// A number is exact unless it has an exponent or too many digits.
+// A number is exact unless it has an exponent. One with too many digits is refused.
 Result<Constant> constant_of(const Literal& literal);
 // A text stands for the kind of value that its place wants, as '2026-01-31' does beside a time. Any other constant
 // stays as it is. An instant without an offset is in `zone`. A date or a local time is the one that is written,

@@ -6,6 +6,7 @@
 #include "partial/column_loops.h"
 #include "query/run/calendar.h"
 #include "query/run/call_step.h"
+#include "query/run/packing_step.h"
 #include "query/run/quotient_step.h"
 #include "query/run/term_loops.h"
 #include "query/run/text_step.h"
@@ -281,7 +282,7 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
 std::unexpected<Error> overflow() {
   return fail(Code::budget, "overflow",
               "a value of the query passes 120 bits, or 64 where it sorts rows, or a function or a cast has no result "
-              "for it, as for a division by zero, the root of a negative number, or a string of over 4096 bytes");
+              "for it, as for a division by zero, the root of a negative number, an infinity in JSON, or a string of over 4096 bytes");
 }
 
 std::unexpected<Error> list_too_long() {
@@ -309,7 +310,7 @@ bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {
 
 template <class Number>
 Evaluator<Number>::Evaluator(std::span<const Term> terms, std::span<const TermId> outputs, Meter& meter)
-    : terms_(terms), meter_(meter), cells_(terms.size()), calls_(terms.size()), tests_(terms.size()) {
+    : terms_(terms), meter_(meter), cells_(terms.size()), calls_(terms.size()), packings_(terms.size()), tests_(terms.size()) {
   std::vector<bool> is_needed(terms.size());
   for (const TermId output : outputs) is_needed[output] = true;
   for (auto id = static_cast<TermId>(terms.size()); id-- > 0;) {
@@ -322,7 +323,8 @@ Evaluator<Number>::Evaluator(std::span<const Term> terms, std::span<const TermId
   for (const TermId id : needed_) {
     const Term& term = terms[id];
     if (term.op == Op::constant && term.type.kind == Kind::text) constants_.append(term.texts[0]);
-    if (term.op == Op::call) calls_[id] = std::make_unique<CallStep<Number>>(term, terms, meter);
+    if (PackingStep<Number>::applies(term)) packings_[id] = std::make_unique<PackingStep<Number>>(term, fractions_, meter);
+    if (term.op == Op::call && !packings_[id]) calls_[id] = std::make_unique<CallStep<Number>>(term, terms, meter);
     if (TextStep<Number>::applies(term, terms)) tests_[id] = std::make_unique<TextStep<Number>>(term, meter);
   }
 }
@@ -332,9 +334,11 @@ Evaluator<Number>::~Evaluator() = default;
 
 template <class Number>
 Result<bool> Evaluator<Number>::run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags,
-                                         Dictionaries& dictionaries) {
-  const bool has_flags = TH_TRY(calls_[id]->run(cells_, values, flags, dictionaries));
-  if ((text_bytes_ += calls_[id]->text_bytes()) <= kMostTextBytes) return has_flags;
+                                         Fraction* exact, Dictionaries& dictionaries) {
+  const bool has_flags = TH_TRY(calls_[id] ? calls_[id]->run(cells_, values, flags, dictionaries)
+                                           : packings_[id]->run(cells_, values, flags, exact, dictionaries));
+  text_bytes_ += calls_[id] ? calls_[id]->text_bytes() : packings_[id]->text_bytes();
+  if (text_bytes_ <= kMostTextBytes) return has_flags;
   return fail(Code::budget, "memory", "the query's functions make over {} bytes of strings at a time", kMostTextBytes);
 }
 
@@ -364,6 +368,7 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
     const std::span<Number> values(&values_[used], term.args.empty() ? room_ : rows);
     std::uint8_t* const flags = &flags_[std::exchange(used, used + room_)];
     if (term.args.empty() && term.texts.empty() && !has_grown) continue;
+    Fraction* const exact = is_quotient(term) && !term.args.empty() ? &exact_[room_ * quotients++] : nullptr;
     bool has_flags = false;
     const std::optional<Scaling> scaling = scaling_of<Number>(term, terms_);
     if (term.args.empty()) {
@@ -372,7 +377,7 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
       std::ranges::fill(values, static_cast<Number>(value));
       if (has_flags) std::fill_n(flags, room_, term.op == Op::null ? kNull : kOverflow);
     } else if (term.op == Op::call) {
-      has_flags = TH_TRY(run_call(id, values, flags, dictionaries));
+      has_flags = TH_TRY(run_call(id, values, flags, exact, dictionaries));
     } else if (tests_[id]) {
       has_flags = TH_TRY(tests_[id]->run(cells_, values, flags, dictionaries.texts()));
       text_bytes_ += tests_[id]->size_bytes();
@@ -380,7 +385,6 @@ Result<> Evaluator<Number>::run(std::span<const Cells<Number>> inputs, std::size
       Step<Number> step(term, terms_, cells_, values, flags);
       has_flags = scaling ? step.run(*scaling, cells_[scaling->dividend]) : step.run();
     }
-    Fraction* const exact = is_quotient(term) && !term.args.empty() ? &exact_[room_ * quotients++] : nullptr;
     if (!scaling && QuotientStep<Number>::applies(term, terms_)) {
       const std::size_t longs = fractions_.long_count();
       has_flags |= QuotientStep<Number>(term, terms_, cells_, {values, flags, exact}, fractions_).run();

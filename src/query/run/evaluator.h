@@ -64,6 +64,8 @@ template <class Number>
 class CallStep;
 template <class Number>
 class TextStep;
+template <class Number>
+class PackingStep;
 
 // Computes terms a column at a time: for rows in 64 bits, and for groups and constants in 128. One thread.
 template <class Number>
@@ -84,7 +86,7 @@ class Evaluator {
 
  private:
   void make_room(std::size_t rows);
-  Result<bool> run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags, Dictionaries& dictionaries);
+  Result<bool> run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags, Fraction* exact, Dictionaries& dictionaries);
 
   std::span<const Term> terms_;
   Meter& meter_;
@@ -96,7 +98,8 @@ class Evaluator {
   std::unique_ptr<std::uint8_t[]> flags_;
   std::vector<Fraction> exact_;
   Fractions fractions_;
-  std::vector<std::unique_ptr<CallStep<Number>>> calls_;  // By term, as is the next.
+  std::vector<std::unique_ptr<CallStep<Number>>> calls_;  // By term, as are the next.
+  std::vector<std::unique_ptr<PackingStep<Number>>> packings_;
   std::vector<std::unique_ptr<TextStep<Number>>> tests_;
   std::uint64_t text_bytes_ = 0;
 };

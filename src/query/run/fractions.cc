@@ -64,7 +64,64 @@ double nearest_to(const Ratio<Long>& a) {
 
 bool is_too_long(const Ratio<Long>& a) { return msb(std::max(abs(a.over), a.under)) >= kMostBits; }
 
+// The symbols of a packed quotient. A term below kLongTerm is one of them. Any other is kLongTerm, the number of its
+// digits in two symbols, and those digits. The end stands for an infinite term.
+constexpr unsigned kSymbolBits = 6;
+constexpr unsigned kEnd = (1U << kSymbolBits) - 1;
+constexpr unsigned kLongTerm = kEnd - 1;
+
+template <class Integer>
+void pack(std::string& out, bool is_negative, Integer over, Integer under) {
+  unsigned flip = is_negative ? kEnd : 0;
+  const auto put = [&](unsigned symbol) { out += static_cast<char>('0' + (symbol ^ flip)); };
+  out += is_negative ? '0' : '1';
+  for (; under != 0; flip ^= kEnd) {
+    const Integer term = over / under;
+    over -= term * under;
+    std::swap(over, under);
+    unsigned digits = 1;
+    if (term >= kLongTerm) {
+      for (Integer rest = term >> kSymbolBits; rest != 0; rest >>= kSymbolBits) ++digits;
+      for (const unsigned symbol : {kLongTerm, digits >> kSymbolBits, digits & kEnd}) put(symbol);
+    }
+    while (digits-- > 0) put(static_cast<unsigned>(term >> (kSymbolBits * digits) & kEnd));
+  }
+  put(kEnd);
+}
+
+// Each symbol adds no more than its bits to either part.
+template <class Integer>
+Ratio<Integer> unpack(std::string_view text) {
+  const bool is_negative = text.starts_with('0');
+  unsigned flip = is_negative ? kEnd : 0;
+  std::size_t at = 1;
+  const auto take = [&] { return at < text.size() ? (static_cast<unsigned>(text[at++] - '0') & kEnd) ^ flip : kEnd; };
+  Ratio<Integer> last{1, 0};
+  Ratio<Integer> before{0, 1};
+  for (unsigned symbol = take(); symbol != kEnd; flip ^= kEnd, symbol = take()) {
+    Integer term = symbol == kLongTerm ? 0 : symbol;
+    unsigned digits = symbol == kLongTerm ? take() << kSymbolBits : 0;
+    for (digits += symbol == kLongTerm ? take() : 0; digits > 0 && at < text.size(); --digits)
+      term = term * (kEnd + 1) + take();
+    before = std::exchange(last, Ratio<Integer>{term * last.over + before.over, term * last.under + before.under});
+  }
+  return {is_negative ? -last.over : last.over, last.under};
+}
+
 }  // namespace
+
+std::optional<std::pair<std::int64_t, std::int64_t>> simplest_ratio(double number) {
+  constexpr int kBits = 120;
+  Ratio<Int128> rest{static_cast<Int128>(std::ldexp(number, kBits)), Int128{1} << kBits};
+  Ratio<Int128> last{1, 0};
+  for (Ratio<Int128> before{0, 1}; rest.under != 0; rest = {rest.under, rest.over % rest.under}) {
+    const Int128 term = rest.over / rest.under;
+    before = std::exchange(last, {term * last.over + before.over, term * last.under + before.under});
+    if (last.under > power_of_ten(kMostShortDigits)) break;
+    if (nearest_real(last.over, 0, last.under) == number) return std::pair<std::int64_t, std::int64_t>(last.over, last.under);
+  }
+  return std::nullopt;
+}
 
 double nearest_real(Int128 value, int scale, Int128 divisor) {
   // Converting 128 bits to a float is a call.
@@ -144,8 +201,20 @@ Fraction Fractions::of_printed(double number) {
     digits = 10 * digits + (number < 0 ? '0' - each : each - '0');
     --exponent;
   }
+  if (exponent <= 0 && exponent >= -kMostDigits) return of_decimal(digits, -exponent);
   const Long power = pow(Long(10), static_cast<unsigned>(std::abs(exponent)));
   return keep(exponent < 0 ? Ratio<Long>{digits, power} : Ratio<Long>{digits * power, 1});
+}
+
+void Fractions::append_packed(std::string& out, Fraction a) const {
+  if (is_short(a)) return pack<std::uint64_t>(out, a.numerator < 0, std::abs(a.numerator), a.denominator);
+  const Ratio<Long> ratio = longs_->ratio(a);
+  pack<Long>(out, ratio.over < 0, abs(ratio.over), ratio.under);
+}
+
+Fraction Fractions::of_packed(std::string_view text) {
+  constexpr std::size_t kMostShortSymbols = 120 / kSymbolBits;
+  return text.size() <= kMostShortSymbols ? keep(unpack<Int128>(text)) : keep(unpack<Long>(text));
 }
 
 Fraction Fractions::compute(Op op, Fraction a, Fraction b) {

@@ -17,6 +17,9 @@ double nearest_real(Int128 value, int scale, Int128 divisor = 1);
 double nearest_covariance(std::span<const Int128> one, std::span<const Int128> other, std::span<const Int128> products,
                           Int128 count, Int128 divisor);
 
+// The least numerator and denominator that the float from 0 to 1 is nearest to. Nothing if they pass 18 digits.
+std::optional<std::pair<std::int64_t, std::int64_t>> simplest_ratio(double number);
+
 // A rational number, not always in lowest terms. One whose parts pass 64 bits lies in the Fractions that made it.
 struct Fraction {
   std::int64_t numerator = 0;    // Or its place there.
@@ -42,6 +45,11 @@ class Fractions {
   Fraction of_decimal(Int128 units, int scale);
   // The decimal that a float prints as.
   Fraction of_printed(double number);
+  // A text that is the same for equal numbers, and whose bytes sort as the numbers do. It has the terms of the
+  // continued fraction, of which every second one sorts the other way.
+  void append_packed(std::string& out, Fraction a) const;
+  // Safe on any bytes.
+  Fraction of_packed(std::string_view text);
   // From Op::add to Op::remainder.
   Fraction compute(Op op, Fraction a, Fraction b);
   Fraction round(Fraction a, Rounding rounding, int digits);

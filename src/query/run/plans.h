@@ -27,19 +27,19 @@ enum class Fold : std::uint8_t {
 
 // One of a group's values, by its place in their order.
 struct Pick {
-  static constexpr int kDigits = 9;
   // The first two are the neighbours of a point between the least and the greatest. The others are the first value at
   // which the share of those passed reaches the fraction.
   enum class Rule : std::uint8_t { below, above, reaching, reaching_from_the_top };
 
   Rule rule = Rule::below;
-  std::int64_t fraction = 0;  // From 0 to 1, without its point.
+  // A fraction from 0 to 1.
+  std::int64_t over = 0;
+  std::int64_t under = 1;
 
   // From zero.
   Int128 rank_among(Int128 values) const {
-    constexpr Int128 kOne = power_of_ten(kDigits);
-    if (rule <= Rule::above) return (fraction * (values - 1) + (rule == Rule::above ? kOne - 1 : 0)) / kOne;
-    const Int128 passed = std::max<Int128>((fraction * values + kOne - 1) / kOne, 1);
+    if (rule <= Rule::above) return (over * (values - 1) + (rule == Rule::above ? under - 1 : 0)) / under;
+    const Int128 passed = std::max<Int128>((over * values + under - 1) / under, 1);
     return rule == Rule::reaching ? passed - 1 : values - passed;
   }
   bool operator==(const Pick&) const = default;

@@ -7,7 +7,7 @@
 namespace th::query {
 
 // Computes one term that gives or takes quotients, for one batch in which it has been computed as floats already.
-// Wherever the arguments have exact values, those decide. Elsewhere the float stays, as after a division by zero.
+// Wherever the arguments have exact values, those decide. Elsewhere the float stays, as in a plan of level 3.
 template <class Number>
 class QuotientStep {
  public:
@@ -18,7 +18,7 @@ class QuotientStep {
   };
 
   static bool applies(const Term& term, std::span<const Term> terms) {
-    if (term.args.empty()) return false;
+    if (term.args.empty() || term.op == Op::call) return false;
     const bool looks_at_value = term.op == Op::round || term.op == Op::less || term.op == Op::equal;
     return term.type.kind == Kind::quotient || (looks_at_value && terms[term.args[0]].type.kind == Kind::quotient);
   }
@@ -49,7 +49,7 @@ class QuotientStep {
   Fraction run_row(std::size_t at) {
     switch (term_.op) {
       case Op::to_real:
-        return exact_arg(0, at);
+        return term_.high.low == 1 ? fractions_.of_printed(real_of(arg(0).values[at])) : exact_arg(0, at);
       case Op::choose:
         return exact_arg(arg(0).flags[at] == 0 && arg(0).values[at] != 0 ? 1 : 2, at);
       case Op::coalesce:
@@ -69,7 +69,7 @@ class QuotientStep {
     return {};
   }
 
-  // A key, a minimum or a maximum has only its float. Its 0.575 goes to 0.58, though the float is a little less.
+  // Of one that has only its float, 0.575 goes to 0.58, though the float is a little less.
   Fraction round(std::size_t at) {
     Fraction exact = exact_arg(0, at);
     if (!exact) exact = fractions_.of_printed(real_of(arg(0).values[at]));

@@ -21,7 +21,7 @@ enum class Kind : std::uint8_t {
   interval,  // Microseconds. A constant may also have months, in `high`.
   unknown,   // Only the word NULL.
   // Of exact numbers, or computed from such quotients and exact numbers. It is the nearest `real`, beside which the
-  // evaluator keeps the exact value. No plan has it before level 3.
+  // evaluator keeps the exact value. As a key or in a relation it is a text: see packing_step.h.
   quotient,
   local_time,   // What a clock shows in the session's zone. In UTC that is a `time`.
   time_of_day,  // Microseconds since midnight.
@@ -87,7 +87,7 @@ enum class Op : std::uint8_t {
   constant,   // `low`, or its one text.
   null,
   // With one.
-  to_real,       // To the nearest float, or to a quotient. `low` is 1.
+  to_real,       // To the nearest float, or to a quotient. `low` is 1. With `high` 1, by a float's printed digits.
   round,         // To `high` digits after the point, in the Rounding `low`.
   within,        // From `low` to `high`, both included.
   listed,        // In `list` or `texts`, which ascend.
@@ -102,7 +102,7 @@ enum class Op : std::uint8_t {
   subtract,
   multiply,
   divide,     // Gives a real or a quotient. `low` is 1, unless it divides floats by a constant other than zero.
-  remainder,  // Null if the second is zero.
+  remainder,  // Null if the second is zero, which Terms::arithmetic() rules out, as it does for a division.
   less,
   equal,
   all,       // False if either is, whatever the other.

@@ -5,6 +5,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <re2/re2.h>
 #include <simdjson.h>
 
 #include <algorithm>
@@ -50,8 +51,22 @@ std::size_t end_of_run(std::string_view text, std::size_t at, Test test) {
   return at;
 }
 
+// The bytes of the space that the text starts with, or zero. Editors and web pages put in those of Unicode unseen.
+std::size_t space_size(std::string_view text) {
+  if (text.empty() || static_cast<unsigned char>(text[0]) < 0x80) return !text.empty() && absl::ascii_isspace(text[0]) ? 1 : 0;
+  const std::string_view three = text.substr(0, 3);
+  const bool is_space = (three >= "\u2000" && three <= "\u200f") ||
+                        contains(std::array<std::string_view, 5>{"\u202f", "\u205f", "\u2060", "\u3000", "\ufeff"}, three);
+  return text.starts_with("\u00a0") ? 2 : is_space ? 3 : 0;
+}
+
 void skip_spaces(std::string_view& rest) {
-  take(rest, end_of_run(rest, 0, [](char each) { return absl::ascii_isspace(static_cast<unsigned char>(each)); }));
+  while (const std::size_t size = space_size(rest)) take(rest, size);
+}
+
+std::size_t end_of_word(std::string_view text, std::size_t at) {
+  while (at < text.size() && is_in_word(text[at]) && space_size(text.substr(at)) == 0) ++at;
+  return at;
 }
 
 // With both quotes. Zero if it does not close.
@@ -89,7 +104,7 @@ bool takes(std::string_view& rest, char sign) {
 
 bool takes_null(std::string_view& rest) {
   skip_blanks(rest);
-  const std::string_view word = rest.substr(0, end_of_run(rest, 0, is_in_word));
+  const std::string_view word = rest.substr(0, end_of_word(rest, 0));
   return absl::EqualsIgnoreCase({word.data(), word.size()}, "null") && !take(rest, word.size()).empty();
 }
 
@@ -126,7 +141,7 @@ std::optional<Literal> take_escaped(std::string_view& rest) {
 
 // The $tag$ that the text starts with, or nothing.
 std::string_view dollar_tag(std::string_view text) {
-  const std::size_t end = end_of_run(text, 1, is_in_word);
+  const std::size_t end = end_of_word(text, 1);
   return text.starts_with('$') && end < text.size() && text[end] == '$' && !is_digit(text[1]) ? text.substr(0, end + 1)
                                                                                               : "";
 }
@@ -144,7 +159,7 @@ std::optional<Literal> take_literal(std::string_view& rest) {
   }
   if (!rest.starts_with('\'')) {
     const std::size_t size = number_size(rest);
-    if (size == 0 || (size < rest.size() && is_in_word(rest[size]))) return std::nullopt;
+    if (size == 0 || end_of_word(rest, size) != size) return std::nullopt;
     return Literal{false, std::string(take(rest, size))};
   }
   const std::string_view quoted = take(rest, quoted_size(rest));
@@ -175,6 +190,20 @@ std::string_view cast_to(Oid type) {
 }
 
 }  // namespace
+
+std::string without_exponent(std::string_view number) {
+  static const re2::LazyRE2 kNumber{R"(([+-]?)(\d*)\.?(\d*)[eE]([+-]?\d{1,3}))"};
+  std::string sign;
+  std::string whole;
+  std::string rest;
+  int exponent = 0;
+  if (!re2::RE2::FullMatch(number, *kNumber, &sign, &whole, &rest, &exponent) || (whole + rest).empty())
+    return std::string(number);
+  const std::ptrdiff_t point = std::ssize(whole) + exponent;
+  std::string digits = std::string(std::max<std::ptrdiff_t>(-point, 0), '0') + whole + rest;
+  if (point >= std::ssize(digits)) return sign + digits.append(point - digits.size(), '0');
+  return sign + digits.insert(std::max<std::ptrdiff_t>(point, 0), ".");
+}
 
 std::uint32_t parameter_of(const Literal& literal) {
   std::uint32_t number = 0;
@@ -263,7 +292,7 @@ Result<> Lifted::take_token(std::string_view& rest) {
   } else if (rest[0] == '$' || rest[0] == '?') {
     return unsupported(fmt::format("a {} that is not a parameter such as $1", rest[0]));
   } else if (is_in_word(rest[0])) {
-    const std::string_view word = take(rest, end_of_run(rest, 0, is_in_word));
+    const std::string_view word = take(rest, end_of_word(rest, 0));
     follows_in_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "in");
     follows_as_ = absl::EqualsIgnoreCase({word.data(), word.size()}, "as");
     // After the keyword the grammar takes no parameter as a size, but after the name it does.
@@ -295,7 +324,7 @@ Result<Lifted::Given> Lifted::find_given(std::string_view& rest) {
   Given given{given_.values[number - 1], cast_to(type)};
   // A cast would round 1.5 to an integer.
   if (auto* const number_given = std::get_if<Literal>(&given.value); number_given != nullptr && is_exact(type)) {
-    number_given->is_text = false;
+    *number_given = {false, without_exponent(number_given->text)};
     given.cast = "";
   }
   return given;

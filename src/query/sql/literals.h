@@ -25,6 +25,9 @@ struct Parameters {
   bool are_unknown = false;    // The statement is only described, so each becomes a placeholder.
 };
 
+// The digits of a number such as 1E-8. Any other text stays as it is.
+std::string without_exponent(std::string_view number);
+
 // The number of the parameter that a literal is the placeholder of, or zero.
 std::uint32_t parameter_of(const Literal& literal);
 
