@@ -112,7 +112,9 @@ bool is_too_much(const Error& error) {
 
 // The next that could mend what the stage has met.
 std::optional<Remedies> with_remedy(Remedies tried, const StagePlan& stage, const Error& error) {
-  if (stage.is_looked_up && (is_too_much(error) || error.reason == "overflow") && !std::exchange(tried.narrows_lookups, true)) return tried;
+  if (stage.is_looked_up && (is_too_much(error) || error.reason == "overflow") &&
+      !std::exchange(tried.narrows_lookups, true))
+    return tried;
   if (stage.lists_rows) return std::nullopt;
   if (error.reason == "overflow") return std::exchange(tried.splits, true) ? std::nullopt : std::optional(tried);
   if (!is_too_much(error)) return std::nullopt;

@@ -190,10 +190,14 @@ class Extras(Relations):
         source = f"({self.pick(rows, carried, carried)}) v"
         return self.pick(
             self.select(["id", "atan2(y, -1) < 0", "y::text"], source),
-            self.select(["y = 0", "atan2(y, -1 - tid) < 0", "count(*)"], f"{source} join {tags} on owner = account group by 1, 2"),
+            self.select(
+                ["y = 0", "atan2(y, -1 - tid) < 0", "count(*)"],
+                f"{source} join {tags} on owner = account group by 1, 2",
+            ),
             self.select(["y", "count(*)", "count(*) filter (where atan2(y, -1) < 0)"], f"{source} group by 1"),
             self.select(
-                ["tid", f"exists (select 1 from {source} where account = owner and y = 0 and atan2(y, -1 - tid) < 0)"], tags
+                ["tid", f"exists (select 1 from {source} where account = owner and y = 0 and atan2(y, -1 - tid) < 0)"],
+                tags,
             ),
         )
 

@@ -122,4 +122,27 @@ def test_a_long_list_may_follow_a_quotient(cluster: Cluster) -> None:
     cluster.insert(table, [{"k": number, "id": number, "n": number % 4} for number in range(100)])
     items = ", ".join(f"{half / 2}" for half in range(3000))
     right = sum(number % 4 != 0 and 2 * number % (number % 4) == 0 for number in range(100))
-    assert ask(cluster, f"select count(*) as v from {table} where id / nullif(n, 0) in ({items})").ok()["rows"] == [{"v": right}]
+    assert ask(cluster, f"select count(*) as v from {table} where id / nullif(n, 0) in ({items})").ok()["rows"] == [
+        {"v": right}
+    ]
+
+
+def test_quotients_are_grouped_sorted_and_compared_exactly_after_they_have_travelled(cluster: Cluster) -> None:
+    draw, table = random.Random(2), create_with(cluster, **TYPES)
+    cells = [draw_row(draw) for _ in range(60)]
+    cluster.insert(table, [{"k": number // 2, "id": number, **row} for number, row in enumerate(cells)])
+    rows: list[Row] = [{name: Fraction(cell) for name, cell in row.items()} for row in cells]
+    for _ in range(60):
+        quotient = Expressions(draw, of_groups=False).quotient(draw.randrange(3))
+        values = [quotient.value(row) for row in rows]
+        groups = f"select {quotient.sql} as q, min(id) as id from {table} group by 1 limit 99"
+        greatest = f"select id from {table} where {quotient.sql} = (select max({quotient.sql}) from {table})"
+        right = {
+            f"select id from ({groups}) g order by q * 3": [values.index(value) for value in sorted(set(values))],
+            f"select id from {table} order by {quotient.sql}, id limit 5": sorted(range(60), key=values.__getitem__)[
+                :5
+            ],
+            f"{greatest} order by id": [number for number, value in enumerate(values) if value == max(values)],
+        }
+        for sql, ids in right.items():
+            assert [row["id"] for row in ask(cluster, sql).ok()["rows"]] == ids, sql

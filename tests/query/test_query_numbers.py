@@ -29,7 +29,9 @@ def zeros(cluster: Cluster) -> str:
     [("f", 1), ("-f", 2), ("0 - f", 0), ("abs(f)", 0), ("f * -2", 2), ("ceil(f - 0.5)", 3), ("'-0.0'::float8", 3)],
 )
 def test_atan2_heeds_the_sign_of_zero(cluster: Cluster, zeros: str, zero: str, negative: int) -> None:
-    assert ask(cluster, f"select count(*) as n from {zeros} where atan2({zero}, -1) < 0").ok()["rows"] == [{"n": negative}]
+    assert ask(cluster, f"select count(*) as n from {zeros} where atan2({zero}, -1) < 0").ok()["rows"] == [
+        {"n": negative}
+    ]
 
 
 def test_both_zeros_are_equal(cluster: Cluster, zeros: str) -> None:

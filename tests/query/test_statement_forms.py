@@ -28,7 +28,10 @@ def test_a_limit_without_an_order_gives_the_latest_rows(shop: Cluster, rest: str
 
 
 def test_the_spaces_of_unicode_are_spaces(shop: Cluster) -> None:
-    assert values(shop, "\ufeffselect count(*), 'a\u00a0b' from\u00a0payments where\u2003id < 3\u3000") == [2, "a\u00a0b"]
+    assert values(shop, "\ufeffselect count(*), 'a\u00a0b' from\u00a0payments where\u2003id < 3\u3000") == [
+        2,
+        "a\u00a0b",
+    ]
 
 
 def test_a_decimal_parameter_with_an_exponent_is_exact(shop: Cluster) -> None:

@@ -78,7 +78,8 @@ class AggregateBinder {
     for (std::size_t at = 0; const TermId id : call_.distinct ? Args(&value, 1) : sorts) {
       const SortClause& way = ways[std::min(at++, ways.size() - 1)];
       TH_TRY(check_order(terms_, id));
-      const TermId key = TH_TRY(terms_.call(Function::sort_key, {TH_TRY(terms_.packed(id))}, call_.name, {.high = {way.descending ? 1 : 0}}));
+      const TermId key = TH_TRY(
+          terms_.call(Function::sort_key, {TH_TRY(terms_.packed(id))}, call_.name, {.high = {way.descending ? 1 : 0}}));
       parts.push_back(TH_TRY(terms_.coalesce(key, TH_TRY(text_constant(terms_, way.nulls_first ? "!" : "~")))));
     }
     parts.push_back(TH_TRY(text_constant(terms_, " ")));
@@ -234,7 +235,8 @@ class AggregateBinder {
 
   Result<TermId> picked(Pick::Rule rule, Share fraction) {
     const TermId value = terms_.type(value_).is_float() ? TH_TRY(terms_.only_float(value_)) : value_;
-    return aggregate({.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, fraction.over, fraction.under}});
+    return aggregate(
+        {.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, fraction.over, fraction.under}});
   }
 
   Result<TermId> discrete(TermId fraction) {

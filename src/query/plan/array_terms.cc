@@ -84,7 +84,8 @@ Result<TermId> has_elements(const Invocation& call) {
 Result<TermId> row_key(const Invocation& call) {
   std::vector<TermId> parts;
   for (const TermId arg : call.args)
-    parts.insert(parts.end(), {TH_TRY(element_term(call.terms, TH_TRY(call.terms.packed(arg)))), TH_TRY(text_constant(call.terms, ","))});
+    parts.insert(parts.end(), {TH_TRY(element_term(call.terms, TH_TRY(call.terms.packed(arg)))),
+                               TH_TRY(text_constant(call.terms, ","))});
   return concatenated(call.terms, parts);
 }
 

@@ -81,8 +81,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       if (part.kind == Form::function && is_series(part.name)) series_.push_back(&part);
       return false;
     });
-    TH_TRY(bind_sources(context_, *this, select_.from,
-                        {has_groups_ || !series_.empty(), shows_order(select_)}, block_, scope_));
+    TH_TRY(bind_sources(context_, *this, select_.from, {has_groups_ || !series_.empty(), shows_order(select_)}, block_,
+                        scope_));
     if (select_.is_bracket) {
       block_.outputs = TH_TRY(scope_.all_names());
       block_.sorts.clear();
@@ -239,7 +239,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     for (std::size_t at = 0; at < (by_items ? items_.size() : select_.groups.size()); ++at) {
       const std::optional<std::size_t> item = by_items ? at : TH_TRY(ordinal(select_.groups[at], clause));
       const TermId key = TH_TRY(item ? bind_item(*item, {clause}) : bind(select_.groups[at], of_rows(clause)));
-      if (has_sets) written.push_back({TH_TRY(item ? spell_item(*item) : spell(select_.groups[at], items_.size())), key});
+      if (has_sets)
+        written.push_back({TH_TRY(item ? spell_item(*item) : spell(select_.groups[at], items_.size())), key});
       if (!contains(block_.keys, key)) block_.keys.push_back(TH_TRY(storable(terms_, key)));
     }
     context_.walk(block_.keys, [this](TermId id) { return parts_of_keys_.insert(id).second; });

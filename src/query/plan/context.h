@@ -93,8 +93,8 @@ struct Table {
 
 // Dearer ways to plan, each of which is taken once a stage has met a limit without it.
 struct Remedies {
-  bool splits = false;           // Numbers that may pass 64 bits leave the hosts in two halves, and divisions wait for joins.
-  bool prunes = false;           // Hosts send only the extremes of strings, and rank no group whose sum is null.
+  bool splits = false;  // Numbers that may pass 64 bits leave the hosts in two halves, and divisions wait for joins.
+  bool prunes = false;  // Hosts send only the extremes of strings, and rank no group whose sum is null.
   bool narrows_lookups = false;  // A subquery that stands for a value is run only for its outer rows.
   bool windows_groups = false;   // Groups by the partition key, which are grouped again, stay on their hosts.
 };

@@ -45,7 +45,8 @@ Result<> push_compute(Context& context, Flow& flow, std::optional<TermId> where,
   ComputePlan plan;
   std::map<TermId, TermId> copied = as_inputs(context.terms, flow.columns, plan.terms);
   if (where) plan.where = context.terms.copy(*where, plan.terms, copied);
-  for (const TermId output : outputs) plan.outputs.push_back(as_column(context.terms, plan.terms, context.terms.copy(output, plan.terms, copied)));
+  for (const TermId output : outputs)
+    plan.outputs.push_back(as_column(context.terms, plan.terms, context.terms.copy(output, plan.terms, copied)));
   flow.columns.assign(outputs.begin(), outputs.end());
   push(flow, std::move(plan));
   return {};
@@ -176,7 +177,8 @@ Result<> filter(Context& context, Flow& flow, std::span<const TermId> conditions
 std::optional<std::pair<TermId, TermId>> sides_of_equality(const Terms& terms, TermId condition) {
   const Term& term = terms[condition];
   if (term.op != Op::equal) return std::nullopt;
-  if (const Type type = terms.type(term.args[0]); type.kind == Kind::quotient && !terms.is_packed(type)) return std::nullopt;
+  if (const Type type = terms.type(term.args[0]); type.kind == Kind::quotient && !terms.is_packed(type))
+    return std::nullopt;
   return std::pair(term.args[0], term.args[1]);
 }
 

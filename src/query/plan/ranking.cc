@@ -74,7 +74,8 @@ class Finder {
     // Hosts put a group without a score last.
     if (sort.nulls_first && terms_[sort.term].nullable) return false;
     ordering_.ascending = !sort.descending;
-    if (const Term& cast = terms_[sort.term]; cast.op == Op::to_real && terms_.type(cast.args[0]).is_float() && !column_of(sort.term))
+    if (const Term& cast = terms_[sort.term];
+        cast.op == Op::to_real && terms_.type(cast.args[0]).is_float() && !column_of(sort.term))
       sort.term = cast.args[0];
     if (const std::optional<std::uint32_t> column = column_of(unscaled(sort.term))) {
       ordering_.first = ordering_.second = *column;

@@ -158,7 +158,8 @@ Result<std::vector<Block::Output>> Scope::all_names() {
   std::vector<Block::Output> all;
   for (const Named& table : tables_) {
     for (const Name& column : table.columns) {
-      all.push_back({column.name, TH_TRY(term_of(column)), column.declared, table.alias, column.is_merged, column.marks_rows});
+      all.push_back(
+          {column.name, TH_TRY(term_of(column)), column.declared, table.alias, column.is_merged, column.marks_rows});
       if (column.joint) all.push_back({.term = *column.joint, .table = table.alias, .is_joint = true});
     }
   }

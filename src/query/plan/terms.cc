@@ -152,7 +152,8 @@ Result<TermId> Terms::constant(Constant constant) {
   if (constant.text.size() > abi::kMaxStringBytes) return bad_sql("a string may have {} bytes", abi::kMaxStringBytes);
   if (!is_packed(constant.type) || !constant.value) return add(term_of(std::move(constant)));
   constant.type = kText;
-  return call(Function::unpack_quotient, {TH_TRY(add(term_of(std::move(constant))))}, "a quotient", {.type = kQuotient});
+  return call(Function::unpack_quotient, {TH_TRY(add(term_of(std::move(constant))))}, "a quotient",
+              {.type = kQuotient});
 }
 
 Result<> Terms::needs_upgrade(std::string_view what) const {

@@ -16,9 +16,10 @@ std::unexpected<Error> months_only_as_constants();
 std::optional<Term> complement_of(const Term& test);
 
 // The terms of one query, made by SQL's rules for types. Equal terms have one id, which is how an expression is found
-// in GROUP BY. Those of constants are computed at once, but for quotients and those that fail. A comparison with a constant becomes a range
-// of the other side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can apply it. No term is
-// made of the parts of its arguments, as one may be the key of a group, which has no parts. One thread.
+// in GROUP BY. Those of constants are computed at once, but for quotients and those that fail. A comparison with a
+// constant becomes a range of the other side's own integers, so `price > 1.005` is `price` from 101 up, and a scan can
+// apply it. No term is made of the parts of its arguments, as one may be the key of a group, which has no parts. One
+// thread.
 class Terms {
  public:
   // Of a list, those that do not have its subject's type. Each is looked up among all terms.

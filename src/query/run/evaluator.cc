@@ -282,7 +282,8 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
 std::unexpected<Error> overflow() {
   return fail(Code::budget, "overflow",
               "a value of the query passes 120 bits, or 64 where it sorts rows, or a function or a cast has no result "
-              "for it, as for a division by zero, the root of a negative number, an infinity in JSON, or a string of over 4096 bytes");
+              "for it, as for a division by zero, the root of a negative number, an infinity in JSON, or a string of "
+              "over 4096 bytes");
 }
 
 std::unexpected<Error> list_too_long() {
@@ -310,7 +311,12 @@ bool are_sound(std::span<const Term> terms, std::span<const Type> inputs) {
 
 template <class Number>
 Evaluator<Number>::Evaluator(std::span<const Term> terms, std::span<const TermId> outputs, Meter& meter)
-    : terms_(terms), meter_(meter), cells_(terms.size()), calls_(terms.size()), packings_(terms.size()), tests_(terms.size()) {
+    : terms_(terms),
+      meter_(meter),
+      cells_(terms.size()),
+      calls_(terms.size()),
+      packings_(terms.size()),
+      tests_(terms.size()) {
   std::vector<bool> is_needed(terms.size());
   for (const TermId output : outputs) is_needed[output] = true;
   for (auto id = static_cast<TermId>(terms.size()); id-- > 0;) {
@@ -323,7 +329,8 @@ Evaluator<Number>::Evaluator(std::span<const Term> terms, std::span<const TermId
   for (const TermId id : needed_) {
     const Term& term = terms[id];
     if (term.op == Op::constant && term.type.kind == Kind::text) constants_.append(term.texts[0]);
-    if (PackingStep<Number>::applies(term)) packings_[id] = std::make_unique<PackingStep<Number>>(term, fractions_, meter);
+    if (PackingStep<Number>::applies(term))
+      packings_[id] = std::make_unique<PackingStep<Number>>(term, fractions_, meter);
     if (term.op == Op::call && !packings_[id]) calls_[id] = std::make_unique<CallStep<Number>>(term, terms, meter);
     if (TextStep<Number>::applies(term, terms)) tests_[id] = std::make_unique<TextStep<Number>>(term, meter);
   }
@@ -333,8 +340,8 @@ template <class Number>
 Evaluator<Number>::~Evaluator() = default;
 
 template <class Number>
-Result<bool> Evaluator<Number>::run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags,
-                                         Fraction* exact, Dictionaries& dictionaries) {
+Result<bool> Evaluator<Number>::run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags, Fraction* exact,
+                                         Dictionaries& dictionaries) {
   const bool has_flags = TH_TRY(calls_[id] ? calls_[id]->run(cells_, values, flags, dictionaries)
                                            : packings_[id]->run(cells_, values, flags, exact, dictionaries));
   text_bytes_ += calls_[id] ? calls_[id]->text_bytes() : packings_[id]->text_bytes();

@@ -86,7 +86,8 @@ class Evaluator {
 
  private:
   void make_room(std::size_t rows);
-  Result<bool> run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags, Fraction* exact, Dictionaries& dictionaries);
+  Result<bool> run_call(std::size_t id, std::span<Number> values, std::uint8_t* flags, Fraction* exact,
+                        Dictionaries& dictionaries);
 
   std::span<const Term> terms_;
   Meter& meter_;

@@ -118,7 +118,8 @@ std::optional<std::pair<std::int64_t, std::int64_t>> simplest_ratio(double numbe
     const Int128 term = rest.over / rest.under;
     before = std::exchange(last, {term * last.over + before.over, term * last.under + before.under});
     if (last.under > power_of_ten(kMostShortDigits)) break;
-    if (nearest_real(last.over, 0, last.under) == number) return std::pair<std::int64_t, std::int64_t>(last.over, last.under);
+    if (nearest_real(last.over, 0, last.under) == number)
+      return std::pair<std::int64_t, std::int64_t>(last.over, last.under);
   }
   return std::nullopt;
 }

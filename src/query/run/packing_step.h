@@ -16,7 +16,8 @@ class PackingStep {
     return is_call(term, Function::pack_quotient) || is_call(term, Function::unpack_quotient);
   }
 
-  PackingStep(const Term& term, Fractions& fractions, Meter& meter) : term_(term), fractions_(fractions), meter_(meter) {}
+  PackingStep(const Term& term, Fractions& fractions, Meter& meter)
+      : term_(term), fractions_(fractions), meter_(meter) {}
 
   // `exact` is null if it packs. Gives whether it has set a flag.
   Result<bool> run(std::span<const Cells<Number>> cells, std::span<Number> values, std::uint8_t* flags, Fraction* exact,

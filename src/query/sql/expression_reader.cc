@@ -121,7 +121,8 @@ Result<Syntax> ExpressionReader::read(const std::string& type, const Tree& node)
   if (type == "SQLValueFunction") {
     const std::string name = node.at("op");
     if (name == "SVFOP_USER") return Syntax{Kind::column, "user"};
-    return Syntax{.kind = Kind::function, .name = absl::AsciiStrToLower(name.substr(name.find('_') + 1)), .is_keyword = true};
+    return Syntax{
+        .kind = Kind::function, .name = absl::AsciiStrToLower(name.substr(name.find('_') + 1)), .is_keyword = true};
   }
   if (type != "BoolExpr") return beyond(type);
   const Tree& joint = node.at("boolop");

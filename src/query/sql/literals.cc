@@ -53,10 +53,12 @@ std::size_t end_of_run(std::string_view text, std::size_t at, Test test) {
 
 // The bytes of the space that the text starts with, or zero. Editors and web pages put in those of Unicode unseen.
 std::size_t space_size(std::string_view text) {
-  if (text.empty() || static_cast<unsigned char>(text[0]) < 0x80) return !text.empty() && absl::ascii_isspace(text[0]) ? 1 : 0;
+  if (text.empty() || static_cast<unsigned char>(text[0]) < 0x80)
+    return !text.empty() && absl::ascii_isspace(text[0]) ? 1 : 0;
   const std::string_view three = text.substr(0, 3);
-  const bool is_space = (three >= "\u2000" && three <= "\u200f") ||
-                        contains(std::array<std::string_view, 5>{"\u202f", "\u205f", "\u2060", "\u3000", "\ufeff"}, three);
+  const bool is_space =
+      (three >= "\u2000" && three <= "\u200f") ||
+      contains(std::array<std::string_view, 5>{"\u202f", "\u205f", "\u2060", "\u3000", "\ufeff"}, three);
   return text.starts_with("\u00a0") ? 2 : is_space ? 3 : 0;
 }
 

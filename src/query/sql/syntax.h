@@ -50,7 +50,7 @@ struct Syntax {
   bool filtered = false;
   bool descending = false;  // Of WITHIN GROUP, whose value is the first of `args`.
   bool is_of_all = false;
-  bool is_keyword = false;  // A function without brackets.
+  bool is_keyword = false;           // A function without brackets.
   bool is_array = false;             // Of a cast.
   std::vector<SortClause> sorts;     // Within an aggregate.
   std::shared_ptr<const Over> over;  // Of a window function.
