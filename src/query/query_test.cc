@@ -80,6 +80,16 @@ TEST(Query, QuotientsAreExactOnlyOnceNoOldHostIsLeftAndThenHaveOtherSlices) {
   for (const Term& term : earlier.terms) EXPECT_LE(term.type.kind, Kind::unknown);
 }
 
+TEST(Query, OnlyHostsOfLevel4PackQuotients) {
+  const auto packs = [](Level level) {
+    const auto round = first_round("select count(*) from t group by f / g", level);
+    return std::ranges::any_of(decode<RowPlan>(round->plan().args).value().terms,
+                               [](const Term& term) { return is_call(term, Function::pack_quotient); });
+  };
+  EXPECT_FALSE(packs(3));
+  EXPECT_TRUE(packs(4));
+}
+
 TEST(Query, RowsWithoutEndMeetACap) {
   const Step query = first_round("select sum(g + 1) from t");
   const auto reason_under = [&](auto change) {

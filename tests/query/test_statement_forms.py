@@ -43,11 +43,17 @@ def test_a_decimal_parameter_with_an_exponent_is_exact(shop: Cluster) -> None:
 
 @pytest.mark.xfail(strict=True, reason="hosts rank groups by the float of an extreme of quotients")
 def test_the_first_groups_by_an_extreme_of_quotients_are_in_its_exact_order(shop: Cluster) -> None:
-    by = "max((1800000000000000000 + id) / 10)"
+    by = "max((1800000000000000000 + id) / sign(id))"
     assert values(shop, f"select id from payments where id < 9 group by id order by {by} desc limit 1") == [5]
 
 
 @pytest.mark.xfail(strict=True, reason="a percentile of quotients is taken of their floats")
 def test_a_percentile_of_quotients_is_exact(shop: Cluster) -> None:
-    value = "percentile_disc(1) within group (order by (1800000000000000000 + id * 10) / 10)"
-    assert values(shop, f"select {value}::bigint from payments where id < 9") == [180000000000000005]
+    value = "percentile_disc(1) within group (order by (1800000000000000000 + id) / sign(id))"
+    assert values(shop, f"select {value}::bigint from payments where id < 9") == [1800000000000000005]
+
+
+@pytest.mark.xfail(strict=True, reason="a subquery runs for all outer rows, also those that CASE passes over")
+def test_case_guards_a_division_in_a_subquery(shop: Cluster) -> None:
+    share = "case when qty <> 0 then (select sum(n / qty) from (values (1), (2)) v (n)) end"
+    assert values(shop, f"select {share} from payments where id in (1, 4) order by id") == [3, None]

@@ -48,6 +48,16 @@ class AggregateBinder {
       return bad_sql("{} takes {}", call_.name, wanted == 1 ? "one argument" : "a value and a fraction");
     if (call_.distinct && !contains(kPlain, call_.name)) return unsupported("DISTINCT in " + call_.name);
     value_ = args.empty() ? TH_TRY(terms_.integer(1)) : TH_TRY(storable(terms_, args[0]));
+    // The aggregate of exact dividends is exact, and cheaper than that of their quotients.
+    const bool scales = is({"sum", "avg", "min", "max"}) || contains(kPercentiles, call_.name);
+    if (!scales || rows_.have_key(value_) || !terms_.is_scaled_down(value_)) return of_value(args, sum_of_none);
+    const TermId divisor = terms_[value_].args[1];
+    value_ = terms_[value_].args[0];
+    return terms_.arithmetic('/', TH_TRY(of_value(args, sum_of_none)), divisor);
+  }
+
+ private:
+  Result<TermId> of_value(Args args, OfNone sum_of_none) {
     if (is({"count"})) return count();
     if (!is({"any_value"})) TH_TRY(check_order(terms_, value_));
     if (is({"mode"}) && !call_.descending) return aggregate({Fold::mode, TH_TRY(filtered(value_))});
@@ -59,7 +69,6 @@ class AggregateBinder {
     return of_numbers(args, sum_of_none);
   }
 
- private:
   bool is(Names names) const { return contains(names, call_.name); }
 
   Result<TermId> filtered(TermId id) { return filter_ ? terms_.choose(*filter_, id, TH_TRY(terms_.null())) : id; }

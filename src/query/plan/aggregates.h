@@ -25,6 +25,8 @@ class AggregatedRows {
  public:
   virtual ~AggregatedRows() = default;
   virtual bool may_be_none() const = 0;
+  // Whether they are groups that have this key, and so not what it is made of.
+  virtual bool have_key(TermId id) const = 0;
   // `result` lacks only its number.
   virtual Result<TermId> add(Aggregate aggregate, Term result) = 0;
 };

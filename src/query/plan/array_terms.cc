@@ -37,7 +37,11 @@ Result<TermId> find(Terms& terms, TermId value, TermId array) {
 
 Result<TermId> position(const Invocation& call) {
   Terms& terms = call.terms;
-  const TermId place = TH_TRY(find(terms, call.args[1], call.args[0]));
+  TermId place = TH_TRY(find(terms, call.args[1], call.args[0]));
+  if (terms[call.args[1]].nullable && terms.level() >= kPinningLevel) {
+    const TermId array = TH_TRY(as_array(terms, call.args[0], call.name, terms.type(call.args[1])));
+    place = TH_TRY(terms.choose(TH_TRY(terms.is_null(call.args[1])), TH_TRY(terms.call(Function::find_element, {TH_TRY(terms.integer(0)), array}, call.name, {.high = {1}})), place));
+  }
   const TermId index =
       TH_TRY(terms.arithmetic('+', place, TH_TRY(terms.integer(lower_bound_of(terms.type(call.args[0])) - 1))));
   return terms.choose(TH_TRY(terms.within(place, 1, kUnbounded)), index, TH_TRY(terms.null()));
@@ -99,6 +103,12 @@ Result<TermId> to_strings(const Invocation& call) {
   return call.terms.call(Called, {call.args.begin(), call.args.end()}, call.name, {.type = array_of(kText)});
 }
 
+// A separator that is null splits nothing, like one that is empty.
+Result<TermId> split(const Invocation& call) {
+  const std::array args{call.args[0], TH_TRY(call.terms.coalesce(call.args[1], TH_TRY(text_constant(call.terms, ""))))};
+  return to_strings<Function::split_to_array>({call.terms, call.name, args});
+}
+
 Result<TermId> json_object(const Invocation& call) {
   Terms& terms = call.terms;
   if (call.args.size() % 2 != 0) return bad_sql("{} takes pairs of a key and a value", call.name);
@@ -123,7 +133,7 @@ constexpr std::array kBuiltins{
     Builtin{"@> <@ &&", 2, 2, has_elements},
     Builtin{"(row)", 1, SIZE_MAX, row_key},
     Builtin{"array_to_string", 2, 2, join},
-    Builtin{"string_to_array", 2, 2, to_strings<Function::split_to_array>},
+    Builtin{"string_to_array", 2, 2, split},
     Builtin{"parse_ident", 1, 1, to_strings<Function::parse_ident>},
     Builtin{"json_build_object", 2, SIZE_MAX, json_object},
 };

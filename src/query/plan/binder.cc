@@ -7,6 +7,7 @@
 #include "ingest/formats/bad_input.h"
 #include "query/plan/dependent.h"
 #include "query/plan/derived.h"
+#include "query/plan/flow.h"
 #include "query/plan/functions.h"
 #include "query/plan/grouping_sets.h"
 #include "query/plan/headings.h"
@@ -296,6 +297,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     for (const auto& [value, descending, nulls_first] : select_.sorts) {
       block_.sorts.push_back({TH_TRY(bind_by_outputs(value, "ORDER BY")), descending, nulls_first});
       TH_TRY(check_order(terms_, block_.sorts.back().term));
+      if (block_.distinct && !provides(context_, {.columns = block_.output_terms()}, block_.sorts.back().term))
+        return bad_sql("after SELECT DISTINCT, ORDER BY can use only what is selected");
     }
     return {};
   }
@@ -502,6 +505,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   std::span<const TermId> keys() const override { return block_.keys; }
   bool is_part_of_key(TermId id) const override { return parts_of_keys_.contains(id); }
+  bool have_key(TermId /*id*/) const override { return false; }
   bool may_be_none() const override { return block_.keys.empty() || block_.certain; }
 
   Result<TermId> add(Aggregate aggregate, Term result) override {

@@ -26,6 +26,7 @@ class ExpressionBinder {
   Result<std::vector<TermId>> bind_all(std::span<const Syntax> values, Place place);
   // Its number, in a SELECT that depends on a Domain.
   virtual std::optional<TermId> binding() const = 0;
+  virtual std::span<const TermId> keys() const = 0;
 
  protected:
   static constexpr int kMostDepth = 200;
@@ -41,7 +42,6 @@ class ExpressionBinder {
   virtual Result<std::optional<TermId>> bind_by_sets(const Syntax& value, Place place) = 0;
   // An error unless each group has one value for the term.
   virtual Result<TermId> grouped(TermId id) = 0;
-  virtual std::span<const TermId> keys() const = 0;
   virtual bool is_part_of_key(TermId id) const = 0;
 
   Result<std::vector<TermId>> bind_as_texts(std::span<const Syntax> values, Place place);

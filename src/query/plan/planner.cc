@@ -10,7 +10,6 @@
 #include "query/plan/joined_groups.h"
 #include "query/plan/joins.h"
 #include "query/plan/windows.h"
-#include "query/sql/refusal.h"
 
 namespace th::query {
 namespace {
@@ -149,10 +148,11 @@ Result<Flow> plan_clauses(Context& context, Block& block) {
     TH_TRY(filter(context, flow, block.qualify));
   }
   if (block.distinct) {
-    flow = TH_TRY(project_as_keys(context, std::move(flow), outputs));
+    // A UNION may have converted the outputs that its order rests on.
+    std::vector<TermId> columns = outputs;
+    std::ranges::copy_if(block.sort_terms(), std::back_inserter(columns), [&](TermId id) { return !contains(outputs, id); });
+    flow = TH_TRY(project_as_keys(context, std::move(flow), columns));
     push(flow, DistinctPlan{places_from(0, outputs.size())});
-    if (!std::ranges::all_of(block.sort_terms(), [&](TermId id) { return provides(context, flow, id); }))
-      return bad_sql("after SELECT DISTINCT, ORDER BY can use only what is selected");
   }
   if (!block.sorts.empty() || block.is_limited()) TH_TRY(sort(context, block, flow));
   return project(context, std::move(flow), outputs);

@@ -49,9 +49,10 @@ class Finder {
     return true;
   }
 
-  // Without the exact factors that keep its order, as in 100.0 * x.
+  // Without the exact factors that keep its order, as in 100.0 * x or x / 100.
   TermId unscaled(TermId id) const {
     const Term& term = terms_[id];
+    if (terms_.is_scaled_down(id)) return unscaled(term.args[0]);
     for (std::size_t side = 0; side < 2 && term.op == Op::multiply && term.type.kind == Kind::exact; ++side) {
       if (const Term& factor = terms_[term.args[side]]; factor.op == Op::constant && factor.low.value() > 0)
         return unscaled(term.args[1 - side]);

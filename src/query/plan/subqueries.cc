@@ -260,6 +260,7 @@ class Subquery {
     block_.limit = std::min(block_.limit, most_rows);
     const Relation* const rows = context_.surroundings.rows_of(TH_TRY(plan_block(context_, std::move(block_))).tree);
     if (rows != nullptr && rows->rows > 1) return several_rows();
+    if (rows != nullptr && rows->rows == 1 && ((*rows)[0].flags[0] & kOverflow) != 0) return terms_.failure(type);
     Constant value = rows != nullptr && rows->rows == 1 ? TH_TRY(constant_at((*rows)[0], 0)) : Constant();
     value.type = type;
     return terms_.constant(std::move(value));

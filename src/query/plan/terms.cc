@@ -303,13 +303,26 @@ Result<TermId> Terms::arithmetic(char sign, TermId a, TermId b) {
   return unguarded_arithmetic(sign, a, sign == '/' || sign == '%' ? TH_TRY(unless_zero(b, a)) : b);
 }
 
-// A null may be divided by zero. It is made of terms that the hosts of level 3 know too.
+bool Terms::is_scaled_down(TermId id) const {
+  const Term& term = terms_[id];
+  return term.op == Op::divide && type(term.args[0]).kind == Kind::exact && terms_[term.args[1]].op == Op::constant &&
+         terms_[term.args[1]].low.value() > 0;
+}
+
+// It is made of terms that the hosts of level 3 know too.
+Result<TermId> Terms::failure(Type type) {
+  const TermId zero = TH_TRY(integer(0));
+  const TermId fails = TH_TRY(within(TH_TRY(call(Function::whole_quotient, {zero, zero}, "a division")), 0, 0));
+  const TermId none = TH_TRY(constant({type}));
+  return choose(fails, none, none);
+}
+
+// A null may be divided by zero.
 Result<TermId> Terms::unless_zero(TermId divisor, TermId dividend) {
   if (facts_[divisor].is_never_zero) return divisor;
-  const TermId zero = TH_TRY(integer(0));
-  TermId fails = TH_TRY(compare("=", divisor, zero));
+  TermId fails = TH_TRY(compare("=", divisor, TH_TRY(integer(0))));
   if (terms_[dividend].nullable) fails = TH_TRY(join(Op::all, fails, TH_TRY(negate(TH_TRY(is_null(dividend))))));
-  return choose(fails, TH_TRY(call(Function::whole_quotient, {zero, zero}, "a division")), divisor);
+  return choose(fails, TH_TRY(failure(type(divisor))), divisor);
 }
 
 Result<TermId> Terms::unguarded_arithmetic(char sign, TermId a, TermId b) {

@@ -45,6 +45,7 @@ class Terms {
   Result<TermId> integer(Int128 value) { return constant({Type(), value}); }
   Result<TermId> null() { return constant({}); }
 
+  Level level() const { return level_; }
   // An error while hosts of the release before may have to compute it.
   Result<> needs_upgrade(std::string_view what) const;
   // Converts the arguments to the function's types. `rest` has its parameters, and its type where that varies.
@@ -87,7 +88,11 @@ class Terms {
   Result<TermId> arithmetic(char sign, TermId a, TermId b);
   // Of two numbers, where the caller passes over a division by zero.
   Result<TermId> unguarded_arithmetic(char sign, TermId a, TermId b);
-  // Whether it is what a division by zero gives.
+  // Whether it is an exact number that is divided by a positive constant.
+  bool is_scaled_down(TermId id) const;
+  // What ends the call where its value is used.
+  Result<TermId> failure(Type type);
+  // Whether it is what that rests on.
   bool is_failure(TermId id) const { return is_call(terms_[id], Function::whole_quotient) && facts_[id].is_fixed; }
   Result<TermId> opposite(TermId id);
   // A quotient becomes exact.

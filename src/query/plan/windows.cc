@@ -49,6 +49,8 @@ class WindowBinder final : public AggregatedRows {
 
   bool may_be_none() const override { return frame_.start.value_or(0) > 0 || frame_.end.value_or(0) < 0; }
 
+  bool have_key(TermId id) const override { return contains(binder_.keys(), id); }
+
   Result<TermId> add(Aggregate aggregate, Term result) override {
     if (!aggregate.adds_up()) return unsupported("this aggregate as a window function");
     return make({WindowFunction::fold, aggregate.fold, 0, 0, frame_}, aggregate.term, result.type, result.nullable,

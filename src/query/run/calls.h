@@ -78,7 +78,7 @@ enum class Function : std::uint8_t {
   array_size,
   has_element,  // One that is not null.
   element,
-  find_element,  // Its place, or else 0, or -1 if the array has a null.
+  find_element,  // Its place, or else 0, or -1 if the array has a null. With `high` 1, it seeks a null.
   join_elements,
   concat_arrays,
   slice,

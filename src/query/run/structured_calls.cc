@@ -53,7 +53,7 @@ Elements split(std::string_view text, std::string_view separator) {
   return {parts.begin(), parts.end()};
 }
 
-std::optional<Int128> find_in(std::string_view array, const std::string& wanted) {
+std::optional<Int128> find_in(std::string_view array, const std::optional<std::string>& wanted) {
   ElementReader reader(array);
   bool has_null = false;
   for (; reader.next(); has_null |= !reader.element()) {
@@ -123,7 +123,7 @@ std::string StructuredCall::text_of(const Call::Argument& value) const {
 std::optional<Int128> StructuredCall::of_array(const Call::Arguments& args, std::string& out) {
   const auto& [first, second, third] = args;
   if (function_ == has_element || function_ == element) return at_place(args, out);
-  if (function_ == find_element) return find_in(second.text, text_of(first));
+  if (function_ == find_element) return find_in(second.text, term_.high.low == 1 ? std::nullopt : std::optional(text_of(first)));
   if (function_ == has_elements) return has_sought(args);
   if (function_ == join_elements) return append_joined(out, first.text, second.text) ? std::optional(0) : std::nullopt;
   if (function_ == array_size) {
