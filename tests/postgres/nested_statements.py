@@ -284,7 +284,9 @@ class Statements(Expressions):
     def select(self, kinds: str, outer: Scope, shape: str = "any") -> str:
         """A `total` or a `first` has up to one row."""
         sources, seen = self.joined(outer)
-        where = [self.condition(seen, outer) for _ in range(self.draw.choice([0, 0, 1] if outer else [0, 0, 0, 1, 1, 2]))]
+        where = [
+            self.condition(seen, outer) for _ in range(self.draw.choice([0, 0, 1] if outer else [0, 0, 0, 1, 1, 2]))
+        ]
         if outer and self.chance(0.7):
             where.append(self.tie(seen, outer))
         rest = f" from {sources}" + (" where " + " and ".join(where) if where else "")

@@ -40,7 +40,10 @@ Result<TermId> position(const Invocation& call) {
   TermId place = TH_TRY(find(terms, call.args[1], call.args[0]));
   if (terms[call.args[1]].nullable && terms.level() >= kPinningLevel) {
     const TermId array = TH_TRY(as_array(terms, call.args[0], call.name, terms.type(call.args[1])));
-    place = TH_TRY(terms.choose(TH_TRY(terms.is_null(call.args[1])), TH_TRY(terms.call(Function::find_element, {TH_TRY(terms.integer(0)), array}, call.name, {.high = {1}})), place));
+    place = TH_TRY(terms.choose(
+        TH_TRY(terms.is_null(call.args[1])),
+        TH_TRY(terms.call(Function::find_element, {TH_TRY(terms.integer(0)), array}, call.name, {.high = {1}})),
+        place));
   }
   const TermId index =
       TH_TRY(terms.arithmetic('+', place, TH_TRY(terms.integer(lower_bound_of(terms.type(call.args[0])) - 1))));

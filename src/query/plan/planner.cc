@@ -150,7 +150,8 @@ Result<Flow> plan_clauses(Context& context, Block& block) {
   if (block.distinct) {
     // A UNION may have converted the outputs that its order rests on.
     std::vector<TermId> columns = outputs;
-    std::ranges::copy_if(block.sort_terms(), std::back_inserter(columns), [&](TermId id) { return !contains(outputs, id); });
+    std::ranges::copy_if(block.sort_terms(), std::back_inserter(columns),
+                         [&](TermId id) { return !contains(outputs, id); });
     flow = TH_TRY(project_as_keys(context, std::move(flow), columns));
     push(flow, DistinctPlan{places_from(0, outputs.size())});
   }

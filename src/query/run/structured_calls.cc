@@ -123,7 +123,8 @@ std::string StructuredCall::text_of(const Call::Argument& value) const {
 std::optional<Int128> StructuredCall::of_array(const Call::Arguments& args, std::string& out) {
   const auto& [first, second, third] = args;
   if (function_ == has_element || function_ == element) return at_place(args, out);
-  if (function_ == find_element) return find_in(second.text, term_.high.low == 1 ? std::nullopt : std::optional(text_of(first)));
+  if (function_ == find_element)
+    return find_in(second.text, term_.high.low == 1 ? std::nullopt : std::optional(text_of(first)));
   if (function_ == has_elements) return has_sought(args);
   if (function_ == join_elements) return append_joined(out, first.text, second.text) ? std::optional(0) : std::nullopt;
   if (function_ == array_size) {
