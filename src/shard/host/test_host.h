@@ -124,6 +124,13 @@ class Host {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(PutTable{kTable, 2, indexed}));
   }
 
+  // To the first partition.
+  void apply(const PartitionCommand& command) {
+    const Bytes bytes = encode(command);
+    const Command entry{versions()[0]->index().next(), bytes};
+    TH_CHECK(replicas_[0].partition().apply({&entry, 1}));
+  }
+
   void expire(std::int64_t before) {
     for (rig::Replica& replica : replicas_) TH_CHECK(replica.apply(ExpireRows{kTable, before}));
   }

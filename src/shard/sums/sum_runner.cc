@@ -217,17 +217,16 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
 // A few orders scan, and are on time. If all did, the sums would get no core and all would be late for minutes.
 void SumRunner::scan_or_wait(std::unique_ptr<Pending> pending) {
   const Instant now = env_.loop.now();
-  if (2 * unmade_scans_ >= env_.executor.width(Pool::scan) || now < scans_rest_until_) {
+  if (2 * (unmade_scans_.use_count() - 1) >= env_.executor.width(Pool::scan) || now < scans_rest_until_) {
     TH_PROBE("sums.order_waited");
     ++waiting_;
     const Duration pause = std::clamp<Duration>(pending->setup.deadline - now, 0us, kWaitForTheMaking);
     env_.loop.start_timer(pause, [this] { --waiting_; });
     return submit_after(pause, std::move(pending));
   }
-  ++unmade_scans_;
   pending->may_scan = true;
-  pending->done = [this, done = std::move(pending->done)](OrderRun::Outcome outcome) mutable {
-    --unmade_scans_;
+  pending->done = [this, place = unmade_scans_, done = std::move(pending->done)](OrderRun::Outcome outcome) mutable {
+    place.reset();
     if (waiting_ > 0)
       scans_rest_until_ = env_.loop.now() + kRestForEachScan * outcome.worked / env_.executor.width(Pool::scan);
     done(std::move(outcome));

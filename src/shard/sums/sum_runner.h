@@ -60,8 +60,8 @@ class SumRunner {
   Shelf shelf_;
   Demand* demand_ = nullptr;
   GetMenu menu_;
-  unsigned unmade_scans_ = 0;  // Orders that may_scan.
-  unsigned waiting_ = 0;       // For the making.
+  const std::shared_ptr<const void> unmade_scans_ = std::make_shared<char>();  // Each order that may_scan has a copy.
+  unsigned waiting_ = 0;                                                       // For the making.
   Instant scans_rest_until_;
   prometheus::Counter& orders_;
   prometheus::Counter& scans_;
