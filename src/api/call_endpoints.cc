@@ -236,9 +236,12 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
     const Counts counts = counts_for(caller, service, outcome);
     respond(render_outcome(std::move(outcome), took, counts));
   };
-  if (call->service != query::kService) return parts.calls.call(*std::move(call), std::move(answer));
-  // A query may have a minute, so it ends when its caller has gone.
+  // A call that may take long ends when its caller has gone.
   const Calls::GivenUp& given_up = exchange.request.given_up;
+  if (call->service != query::kService) {
+    const bool ends_soon = Duration(call->deadline_us) <= 1s;
+    return parts.calls.call(*std::move(call), std::move(answer), ends_soon ? nullptr : given_up);
+  }
   if (exchange.caller.may(Need::read, "*")) return parts.calls.call(*std::move(call), std::move(answer), given_up);
   answer = confirm_refusal(parts, exchange, *call, std::move(answer));
   send_limited_query(parts, *std::move(call), std::move(answer), given_up);

@@ -62,6 +62,7 @@ struct CallOutcome {
   CallTiming timing;
   std::string route;                // "METHOD /pattern" of the manifest, if one matched.
   Since<3, std::int64_t> as_of_us;  // Of a standby, whose answers are not stored: it had all writes up to this time.
+  Since<4, bool> is_held;           // The pieces of its body are not stored. Its coordinator holds them: see ReadHeld.
 };
 
 }  // namespace th

@@ -80,6 +80,7 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
       router_(cluster.router()),
       artifacts_(artifacts),
       coordinator_(coordinator),
+      breaks_(env.loop, bus),
       admission_(env, std::bind_front(&Calls::on_decision, this)),
       repeats_(env.loop, [this](std::vector<Repeats::Mark> marks) { tell_coordinators({std::move(marks)}); }),
       bodies_(env.limits.bodies_in_flight_bytes / 2),
@@ -206,24 +207,44 @@ void Calls::on_decision(Number number, std::optional<Priority> priority) {
   give_up_at(number, pending, pending.deadline);
   start.priority.set(env_.level, *priority);
   if (start.request.idempotency_key) start.key = key_of(start.request);
-  if (!start.key) start.forwarding = {env_.loop.random(), number};
+  if (!start.key) pending.forwarding = start.forwarding = {env_.loop.random(), number};
   pending.message.group = group_for(start);
   pending.state = State::forwarded;
   forward(number, pending);
 }
 
 void Calls::forward(Number number, Pending& pending) {
-  bus_.abandon(pending.ticket);
-  set_asked(pending, router_.way(pending.message.group));
+  const Way way = router_.way(pending.message.group);
   pending.latest_try.at = env_.loop.now();
+  pending.may_linger |= pending.tries > 0;
+  if (std::holds_alternative<StartCall>(pending.message.wish)) {
+    if (Result<> goes_on = pending.trail.check(breaks_); !goes_on)
+      return finish(number, unstarted(pending.message.group, std::move(goes_on).error(), pending.route));
+    pending.trail.add(way.to, pending.latest_try.at);
+  }
+  if (pending.asked.to && pending.asked.to != way.to) abandon_tries(pending);
+  // On a slow link the way may change faster than any reply arrives.
+  if (pending.earlier_ticket == 0) std::swap(pending.earlier_ticket, pending.ticket);
+  bus_.abandon(std::exchange(pending.ticket, 0));
+  set_asked(pending, way);
   ++pending.tries;
   const Duration time_left = std::max(pending.deadline - pending.latest_try.at, Duration{});
   pending.message.time_left_us = (time_left - std::min(kReturnTrip, time_left / 8)).count();
   pending.own_ask = 0;
   if (pending.asked == Way{env_.self}) return ask_own_coordinator(number, pending);
-  pending.ticket =
-      detour::ask(bus_, pending.asked, pending.message, time_left + 1s,
-                  [this, number](Result<ToCoordinator::Reply> reply) { on_reply(number, std::move(reply)); });
+  auto then = [this, number, way, count = pending.tries](Result<ToCoordinator::Reply> reply) {
+    Pending& asker = pending_.at(number);
+    const bool is_latest = count == asker.tries;
+    (is_latest ? asker.ticket : asker.earlier_ticket) = 0;
+    if (is_latest || (reply && std::holds_alternative<CallOutcome>(*reply))) on_reply(number, way, std::move(reply));
+  };
+  pending.ticket = detour::ask(bus_, way, pending.message, time_left + 1s, std::move(then));
+}
+
+void Calls::abandon_tries(Pending& pending) {
+  bus_.abandon(std::exchange(pending.ticket, 0));
+  bus_.abandon(std::exchange(pending.earlier_ticket, 0));
+  pending.own_ask = 0;
 }
 
 void Calls::set_asked(Pending& pending, Way way) {
@@ -235,31 +256,38 @@ void Calls::set_asked(Pending& pending, Way way) {
 // The way through the bus took a sixth of a gateway's loop.
 void Calls::ask_own_coordinator(Number number, Pending& pending) {
   pending.own_ask = ++own_asks_;
-  coordinator_.serve(pending.message, [this, number, ask = own_asks_](Result<ToCoordinator::Reply> reply) {
-    env_.loop.at_end_of_turn([this, number, ask, reply = std::move(reply)]() mutable {
-      const auto asker = pending_.find(number);
-      if (asker != pending_.end() && asker->second.own_ask == ask) on_reply(number, std::move(reply));
-    });
-  });
+  coordinator_.serve(pending.message, Coordinator::Door::own,
+                     [this, number, ask = own_asks_](Result<ToCoordinator::Reply> reply) {
+                       env_.loop.at_end_of_turn([this, number, ask, reply = std::move(reply)]() mutable {
+                         const auto asker = pending_.find(number);
+                         if (asker != pending_.end() && asker->second.own_ask == ask)
+                           on_reply(number, {env_.self}, std::move(reply));
+                       });
+                     });
 }
 
-void Calls::on_reply(Number number, Result<ToCoordinator::Reply>&& reply) {
+void Calls::on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& reply) {
   Pending& pending = pending_.at(number);
-  if (reply) router_.note_answer(pending.asked);
-  if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr) {
-    if (pending.assembly) return add_piece(number, pending, std::move(outcome->result));
-    if (outcome->route.empty()) outcome->route = pending.route;
-    if (pending.is_call && !outcome->result && outcome->result.error().reason == "overloaded")
-      return hold_refusal(number, pending, std::move(*outcome));
-    if (outcome->result && outcome->result->pieces) return begin_assembly(number, pending, std::move(*outcome));
-    return finish(number, std::move(*outcome));
-  }
+  if (reply) router_.note_answer(way);
+  if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr)
+    return on_outcome(number, pending, std::move(*outcome));
   const GroupId group = pending.message.group;
   if (reply) router_.learn(group, std::get<LeaderHint>(*reply));
+  if (reply) pending.trail.remove(way.to);
   const bool new_guess = router_.way(group) != pending.asked;
   set_asked(pending, {});
   if (!new_guess) return router_.doubt(group);
   if (pending.tries == 1) forward(number, pending);
+}
+
+void Calls::on_outcome(Number number, Pending& pending, CallOutcome&& outcome) {
+  abandon_tries(pending);
+  if (pending.assembly) return add_piece(number, pending, std::move(outcome.result));
+  if (outcome.route.empty()) outcome.route = pending.route;
+  if (pending.is_call && !outcome.result && outcome.result.error().reason == "overloaded")
+    return hold_refusal(number, pending, std::move(outcome));
+  if (outcome.result && outcome.result->pieces) return begin_assembly(number, pending, std::move(outcome));
+  finish(number, std::move(outcome));
 }
 
 // The call keeps its room in the window meanwhile, so a full coordinator or host is asked no faster than it answers.
@@ -274,29 +302,42 @@ void Calls::hold_refusal(Number number, Pending& pending, CallOutcome refusal) {
 
 void Calls::begin_assembly(Number number, Pending& pending, CallOutcome outcome) {
   pending.assembly = std::make_unique<Assembly>(std::move(outcome));
-  StoredResult& result = *pending.assembly->outcome.result;
-  if (Result<> room = pending.assembly->lease.adopt(result.pieces->size_bytes); !room) {
+  Assembly& assembly = *pending.assembly;
+  StoredResult& result = *assembly.outcome.result;
+  pending.may_linger |= *assembly.outcome.is_held;
+  if (Result<> room = assembly.lease.adopt(result.pieces->size_bytes); !room) {
     return add_piece(number, pending, std::unexpected(std::move(room).error()));
   }
+  auto* const call = std::get_if<StartCall>(&pending.message.wish);
+  if (*assembly.outcome.is_held && call != nullptr) assembly.call = std::move(*call);
   result.response.body.reserve(result.pieces->size_bytes);
-  ask_for_piece(number, pending, 0);
+  ask_for_piece(number, pending);
 }
 
-void Calls::ask_for_piece(Number number, Pending& pending, std::uint32_t piece) {
-  pending.message.wish = ReadPiece{pending.assembly->outcome.result->id, piece};
+void Calls::ask_for_piece(Number number, Pending& pending) {
+  const Assembly& assembly = *pending.assembly;
+  if (assembly.call) {
+    pending.message.wish = ReadHeld{assembly.call->forwarding, assembly.pieces};
+  } else {
+    pending.message.wish = ReadPiece{assembly.outcome.result->id, assembly.pieces};
+  }
   pending.tries = 0;
   forward(number, pending);
 }
 
 void Calls::add_piece(Number number, Pending& pending, Result<StoredResult> piece) {
+  if (!piece && pending.assembly->call) {
+    TH_PROBE("held_answer_lost");
+    pending.message.wish = *std::move(std::exchange(pending.assembly, nullptr)->call);
+    return forward(number, pending);
+  }
   Result<StoredResult>& whole = pending.assembly->outcome.result;
   const std::uint32_t count = whole->pieces->count;
   // Only the reader of a result has to see whose it was.
   if (piece && piece->erased() && pending.is_call) piece = result_gone();
   if (piece && !piece->erased()) {
     whole->response.body += piece->response.body;
-    const std::uint32_t next = std::get<ReadPiece>(pending.message.wish).number + 1;
-    if (next < count) return ask_for_piece(number, pending, next);
+    if (++pending.assembly->pieces < count) return ask_for_piece(number, pending);
     if (whole->response.body.size() != whole->pieces->size_bytes)
       whole = broken_assertion("the pieces of an answer make the whole");
   } else {
@@ -360,9 +401,8 @@ void Calls::cancel_once(Number number, GivenUp given_up) {
     const auto found = pending_.find(number);
     if (found == pending_.end()) return;
     if (!*given_up) return cancel_once(number, std::move(given_up));
-    const Pending& pending = found->second;
-    if (const auto* const start = std::get_if<StartCall>(&pending.message.wish); start != nullptr && pending.asked.to)
-      bus_.send(pending.asked.to, CancelCall{start->forwarding});
+    Pending& pending = found->second;
+    pending.may_linger = true;
     finish(number, unstarted(pending.message.group, cancelled_call(), pending.route));
   });
 }
@@ -377,7 +417,10 @@ void Calls::finish(Number number, CallOutcome&& outcome) {
   }
   auto entry = pending_.extract(number);
   env_.loop.cancel_timer(entry.mapped().timer);
-  bus_.abandon(entry.mapped().ticket);
+  abandon_tries(entry.mapped());
+  if (pending.may_linger && pending.forwarding) {
+    for (const Trail::Stop& stop : pending.trail.stops()) bus_.send(stop.node, CancelCall{*pending.forwarding});
+  }
   entry.mapped().done(std::move(outcome));
 }
 

@@ -9,6 +9,7 @@
 #include "call/body_room.h"
 #include "call/protocol.h"
 #include "call/repeats.h"
+#include "call/trail.h"
 #include "cluster/cluster.h"
 #include "deploy/artifacts.h"
 
@@ -43,7 +44,9 @@ class Calls {
   // An outcome whose body is being read in pieces.
   struct Assembly {
     CallOutcome outcome;
+    std::optional<StartCall> call;  // If the body is only held, and so may be lost with its coordinator.
     MemoryAccount::Lease lease;
+    std::uint32_t pieces = 0;  // That have come.
   };
   // A call's place among those that were last sent the same way, in the order of their tries.
   struct Try : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -63,8 +66,12 @@ class Calls {
     Way asked;  // To no one between tries.
     Try latest_try;
     Bus::Ticket ticket = 0;
-    std::uint64_t own_ask = 0;  // Like the ticket, if it asks this node.
+    Bus::Ticket earlier_ticket = 0;  // Of a try at the same node by another way, whose reply may be arriving.
+    std::uint64_t own_ask = 0;       // Like the ticket, if it asks this node.
     unsigned tries = 0;
+    Trail trail;
+    std::optional<Forwarding> forwarding;  // Of a call without a key.
+    bool may_linger = false;               // A coordinator may still run it, or hold its answer, when it ends here.
     std::unique_ptr<Assembly> assembly;
   };
 
@@ -84,13 +91,15 @@ class Calls {
   CallOutcome unstarted(GroupId group, Error error, std::string route);
   void on_decision(Number number, std::optional<Priority> priority);
   void forward(Number number, Pending& pending);
+  void abandon_tries(Pending& pending);
   void set_asked(Pending& pending, Way way);
   void ask_own_coordinator(Number number, Pending& pending);
-  void on_reply(Number number, Result<ToCoordinator::Reply>&& reply);
+  void on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& reply);
+  void on_outcome(Number number, Pending& pending, CallOutcome&& outcome);
   void hold_refusal(Number number, Pending& pending, CallOutcome refusal);
   void begin_assembly(Number number, Pending& pending, CallOutcome outcome);
   void add_piece(Number number, Pending& pending, Result<StoredResult> piece);
-  void ask_for_piece(Number number, Pending& pending, std::uint32_t piece);
+  void ask_for_piece(Number number, Pending& pending);
   void watch();
   void review_tries();
   void give_up_at(Number number, Pending& pending, Instant at);
@@ -105,6 +114,7 @@ class Calls {
   Artifacts& artifacts_;
   Coordinator& coordinator_;
   std::uint64_t own_asks_ = 0;
+  Breaks breaks_;
   Admission admission_;
   Repeats repeats_;
   BodyRoom bodies_;

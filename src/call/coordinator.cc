@@ -22,28 +22,33 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
              waves,
              guests_,
              forecasts_,
+             routes_with_rounds_,
              env.metrics.counter("broken_assertions_total",
                                  "Calls refused because their answer rested on something false")},
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")),
       refusals_(Admission::refusals(env, "running_calls")) {
-  detour::serve<ToCoordinator>(
-      bus, [this](NodeId, ToCoordinator message, Respond respond) { serve(std::move(message), std::move(respond)); });
+  detour::serve<ToCoordinator>(bus, [this](NodeId, ToCoordinator message, Respond respond) {
+    serve(std::move(message), Door::other, std::move(respond));
+  });
   bus.on<CancelCall>([this](NodeId /*from*/, const CancelCall& cancel) {
     const auto found = unkeyed_.find(cancel.forwarding);
-    if (const auto execution = found != unkeyed_.end() ? found->second.execution.lock() : nullptr) execution->cancel();
+    if (found == unkeyed_.end()) return;
+    found->second.held.reset();
+    if (const auto execution = found->second.execution.lock()) execution->cancel();
   });
   replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (kind_of(group) == GroupKind::results) env_.loop.post([this, group] { open_term(group); });
   });
 }
 
-void Coordinator::serve(ToCoordinator message, Respond respond) {
+void Coordinator::serve(ToCoordinator message, Door door, Respond respond) {
   if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, {}, std::move(respond));
   if (const auto* piece = std::get_if<ReadPiece>(&message.wish))
     return read(piece->id, piece->number, std::move(respond));
+  if (const auto* held = std::get_if<ReadHeld>(&message.wish)) return read_held(*held, std::move(respond));
   accept({message.group, env_.loop.now() + Duration(message.time_left_us), std::get<StartCall>(std::move(message.wish)),
-          std::move(respond)});
+          std::move(respond), door});
 }
 
 void Coordinator::accept(Arrival arrival) {
@@ -80,18 +85,20 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   const Forwarding forwarding = arrival.call.forwarding;
   const auto execution = std::make_shared<Execution>(
       parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, floor},
-      [this, key, forwarding, deadline = arrival.deadline, id, respond = std::move(arrival.respond)](
-          CallOutcome outcome, Execution::Kept kept) mutable {
+      [this, key, forwarding, deadline = arrival.deadline, id, door = arrival.door,
+       respond = std::move(arrival.respond)](CallOutcome outcome, Execution::Unstored unstored) mutable {
         executing_.erase(id);
         const CallTiming& timing = outcome.timing;
         if (on_host_queue_) on_host_queue_(Duration(std::min(*timing.queue_us, timing.fan_out->most_us)));
         count_calls(-1);
         if (key) release_key(key->key, outcome);
         if (!key) outcome.replayed = false;  // Its caller asked once.
+        if (!key && unstored && door == Door::other)
+          hold_if_large(unkeyed_.at(forwarding), outcome, *std::move(unstored));
         const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
         ToCoordinator::Reply reply = std::move(outcome);
         if (superseded) reply = parts_.replicas.hint(id.group);
-        if (!key) end_unkeyed(forwarding, deadline, reply, kept);
+        if (!key) end_unkeyed(forwarding, deadline, reply, !unstored.has_value());
         respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});
@@ -109,6 +116,7 @@ std::optional<CallId> Coordinator::oldest_running(GroupId group) const {
 
 void Coordinator::join(Unkeyed& first, Respond respond) {
   TH_PROBE("unkeyed_call_came_again");
+  if (first.held) return respond(first.held->head);
   if (!first.stored) return first.repeats.push_back(std::move(respond));
   auto find = [id = *first.stored](const ResultStore& results) {
     CallOutcome outcome{.id = id, .result = results.read(id, {})};
@@ -118,12 +126,35 @@ void Coordinator::join(Unkeyed& first, Respond respond) {
   look_up(first.stored->group, std::move(find), std::move(respond));
 }
 
+// In one message it would hold up the link for so long that the door took this node for silent, and asked again.
+void Coordinator::hold_if_large(Unkeyed& call, CallOutcome& outcome, MemoryAccount::Lease lease) {
+  const std::uint64_t piece_bytes = env_.limits.transfer_chunk_bytes;
+  if (env_.level < kPinningLevel || !outcome.result || outcome.result->response.body.size() <= piece_bytes) return;
+  Bytes body = std::exchange(outcome.result->response.body, {});
+  if (Result<> room = lease.adopt(body.size()); !room) return void(outcome.result = std::unexpected(room.error()));
+  outcome.result->pieces = {static_cast<std::uint32_t>((body.size() - 1) / piece_bytes + 1), body.size()};
+  outcome.is_held.set(env_.level, true);
+  call.held = std::make_unique<Held>(outcome, std::move(body), std::move(lease));
+}
+
+void Coordinator::read_held(const ReadHeld& wish, Respond respond) {
+  const auto found = unkeyed_.find(wish.forwarding);
+  const Held* const held = found != unkeyed_.end() ? found->second.held.get() : nullptr;
+  if (held == nullptr || wish.number >= held->head.result->pieces->count)
+    return respond(refusal({}, fail(Code::unavailable, "no_leader", "node {} does not hold that answer", env_.self)));
+  CallOutcome piece = held->head;
+  const std::uint64_t piece_bytes = env_.limits.transfer_chunk_bytes;
+  piece.result->response.body = held->body.substr(wish.number * piece_bytes, piece_bytes);
+  respond(std::move(piece));
+}
+
 void Coordinator::end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply,
-                              Execution::Kept kept) {
-  for (Respond& repeat : std::exchange(unkeyed_.at(forwarding).repeats, {})) repeat(reply);
+                              bool is_stored) {
+  Unkeyed& call = unkeyed_.at(forwarding);
+  for (Respond& repeat : std::exchange(call.repeats, {})) repeat(reply);
   const auto* const outcome = std::get_if<CallOutcome>(&reply);
-  if (outcome == nullptr || !outcome->result || kept != Execution::Kept::whole) return void(unkeyed_.erase(forwarding));
-  unkeyed_.at(forwarding).stored = outcome->id;
+  if (outcome == nullptr || !outcome->result || !(is_stored || call.held)) return void(unkeyed_.erase(forwarding));
+  if (is_stored) call.stored = outcome->id;
   env_.loop.start_timer(std::max(deadline - env_.loop.now(), 0us), [this, forwarding] { unkeyed_.erase(forwarding); });
 }
 

@@ -22,8 +22,9 @@ class Coordinator {
  public:
   Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves);
 
-  // As if the message had come over the bus, but it may respond at once.
-  void serve(ToCoordinator message, Done<ToCoordinator::Reply> respond);
+  // It may respond at once. A large answer that is not stored comes whole only for this node's own door.
+  enum class Door : std::uint8_t { own, other };
+  void serve(ToCoordinator message, Door door, Done<ToCoordinator::Reply> respond);
 
   bool idle() const { return running_calls_ == 0; }
   std::optional<CallId> oldest_running(GroupId group) const;
@@ -38,6 +39,7 @@ class Coordinator {
     Instant deadline;
     StartCall call;
     Respond respond;
+    Door door;
   };
   struct Joined {
     Arrival arrival;
@@ -51,10 +53,17 @@ class Coordinator {
     std::shared_ptr<Execution> execution;
     std::vector<std::shared_ptr<Joined>> joined;
   };
-  // A call without a key, while it runs and, if it has stored a result, until its deadline.
+  // An answer that its door reads in pieces.
+  struct Held {
+    CallOutcome head;
+    Bytes body;
+    MemoryAccount::Lease lease;
+  };
+  // A call without a key, while it runs and, if its result is stored or held, until its deadline.
   struct Unkeyed {
     std::vector<Respond> repeats;
     std::optional<CallId> stored;
+    std::unique_ptr<Held> held;
     std::weak_ptr<Execution> execution;
   };
   struct Terms {
@@ -67,8 +76,9 @@ class Coordinator {
   void execute(Arrival arrival, Term term, Execution::Floor floor);
   void join(Running& running, Arrival arrival);
   void join(Unkeyed& first, Respond respond);
-  void end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply,
-                   Execution::Kept kept);
+  void hold_if_large(Unkeyed& call, CallOutcome& outcome, MemoryAccount::Lease lease);
+  void end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply, bool is_stored);
+  void read_held(const ReadHeld& wish, Respond respond);
   void release_key(const Digest& key, const CallOutcome& outcome);
   void replay(const CallId& running, Arrival arrival, Error if_none);
   void read(const CallId& id, std::optional<std::uint32_t> piece, Respond respond);
@@ -80,6 +90,7 @@ class Coordinator {
   Env& env_;
   Scheduler guests_;
   Forecasts forecasts_;
+  RoutesWithRounds routes_with_rounds_;
   CallParts parts_;
   std::uint64_t last_serial_;
   std::map<GroupId, Terms> terms_;

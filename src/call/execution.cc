@@ -49,7 +49,7 @@ Error with_advice_after_a_rescue(Error missing, const Catalog& catalog, const st
 
 }  // namespace
 
-Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome, Kept)> done)
+Execution::Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome, Unstored)> done)
     : parts_(parts), env_(parts.env), setup_(std::move(setup)), done_(std::move(done)), lap_start_(env_.loop.now()) {
   outcome_.id = setup_.id;
   setup_.call.request.request.accepted_us = env_.loop.wall_us();
@@ -263,10 +263,49 @@ void Execution::follow(Result<Next> next) {
     scope_.version = &plan_.round->version();
     scope_.program = plan_.round->program();
   }
+  if (!pin_plan()) return start_over(/*catalog_is_fresh=*/false);
   scope_.budget = plan_budget(scope_, plan_.stage, env_.limits);
   set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
   replies_ = Scatter::Replies::usual;
   await_swaps();
+}
+
+bool Execution::pin_plan() {
+  if (scope_.catalog->level < kPinningLevel) return true;
+  const bool is_last = plan_.round && plan_.round->is_last();
+  if (!plan_.round && plans_ > 1) {
+    parts_.routes_with_rounds.note_rounds(scope_);
+    if (!pinning_) return false;
+  }
+  if (!pinning_ && (plan_.round ? !is_last : parts_.routes_with_rounds.has(scope_)))
+    pinning_ = std::make_unique<Pinning>(parts_.waves, PinId(env_.loop.random() | 1), scope_.catalog->partitions);
+  if (pinning_) pinning_->begin_plan(is_last);
+  return true;
+}
+
+Result<bool> Execution::has_read_pinned_versions() {
+  if (!pinning_) return true;
+  for (const Scatter::Part& part : scatter_->parts()) {
+    if (part.report && !TH_TRY(pinning_->take(*part.report))) return false;
+  }
+  pinning_->end_plan(scope_);
+  return true;
+}
+
+void Execution::unpin() {
+  gather_.reset();
+  scatter_.reset();
+  if (const auto pinning = std::move(pinning_)) pinning->release();
+}
+
+void Execution::start_over(bool catalog_is_fresh) {
+  unpin();
+  doing_ = "starting over";
+  plans_ = 0;
+  receipt_.clear();
+  reduced_.reset();
+  scope_ = {};
+  resolve(catalog_is_fresh);
 }
 
 // Otherwise a later call, at a node with an old catalog, could still see the rows that this one has seen replaced.
@@ -291,7 +330,7 @@ void Execution::scatter(Scatter::Grouping grouping) {
   scatter_.reset();
   grouping_ = grouping;
   scatter_ = std::make_unique<Scatter>(
-      env_, parts_.cluster.router(), parts_.waves, scope_, plan_, setup_.deadline, grouping, replies_,
+      env_, parts_.cluster.router(), parts_.waves, scope_, plan_, pinning_.get(), setup_.deadline, grouping, replies_,
       [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
 }
 
@@ -382,11 +421,7 @@ void Execution::start_over_if_swapped(Error error) {
       return refuse(with_advice_after_a_rescue(std::move(error), *parts_.cluster.catalog(), scope_.version->tables));
     }
     TH_PROBE("call_started_over_after_a_swap");
-    plans_ = 0;
-    receipt_.clear();
-    reduced_.reset();
-    scope_ = {};
-    resolve(/*catalog_is_fresh=*/true);
+    start_over(/*catalog_is_fresh=*/true);
   });
   gather_.reset();
   scatter_.reset();
@@ -424,6 +459,12 @@ void Execution::merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step>
 }
 
 void Execution::reduce(Bytes partial) {
+  const Result<bool> is_pinned = has_read_pinned_versions();
+  if (!is_pinned) return finish(std::unexpected(is_pinned.error()));
+  if (!*is_pinned) {
+    TH_PROBE("call_lost_its_pin");
+    return start_over(/*catalog_is_fresh=*/false);
+  }
   std::optional<Handled> reduced = std::exchange(reduced_, {});
   account_for_plan(reduced ? reduced->took : 0us);
   doing_ = "running the reducer";
@@ -461,6 +502,7 @@ void Execution::account_for_plan(Duration reducing) {
       timing.slowest_partition = report.slowest;
       timing.slowest_partition_us = report.slowest_us;
     }
+    if (!scope_.wants_receipt) continue;
     for (std::size_t i = 0; i < std::min(report.details.size(), report.covered.size()); ++i) {
       const CoveredDetail& detail = report.details[i];
       receipt_.push_back({report.covered[i].partition, report.covered[i].epoch, detail.index, detail.host, detail.rows,
@@ -472,6 +514,7 @@ void Execution::account_for_plan(Duration reducing) {
 }
 
 void Execution::answer(abi::Response response) {
+  if (pinning_ && !scope_.is_query && plans_ == 1) parts_.routes_with_rounds.note_single_plan(scope_);
   if (*outcome_.as_of_us != 0) {
     if (!unkept_) unkept_ = std::move(response);
     return finish(StoredResult{setup_.id, setup_.call.request.principal, artifact()});
@@ -621,9 +664,8 @@ void Execution::finish(Result<StoredResult> result) {
     log::error("a call of {} {} was refused: {}", setup_.call.request.service, outcome_.route, result.error().detail);
   }
   outcome_.result = std::move(result);
-  gather_.reset();
-  scatter_.reset();
-  std::exchange(done_, nullptr)(std::move(outcome_), unkept_ ? Kept::without_body : Kept::whole);
+  unpin();
+  std::exchange(done_, nullptr)(std::move(outcome_), unkept_ ? Unstored(std::move(body_lease_)) : std::nullopt);
 }
 
 std::shared_ptr<const ResultStore> Execution::store() const {

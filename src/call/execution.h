@@ -22,6 +22,7 @@ struct CallParts {
   Waves& waves;
   Scheduler& guests;  // For handlers and reducers.
   Forecasts& forecasts;
+  RoutesWithRounds& routes_with_rounds;
   prometheus::Counter& broken_assertions;
 };
 
@@ -32,7 +33,8 @@ struct CallParts {
 // A leader that keeps its term knows every floor raised before it accepted the call, so a later one does not disturb
 // the call. One that is new or deposed cannot tell, and the call ends as kSuperseded if the floor is above its catalog.
 //
-// All its plans read the tables of one catalog. If a swap drops one of those meanwhile, it starts again from the route.
+// All its plans read the tables of one catalog, and one version of each partition. If a swap drops one of those tables
+// meanwhile, or a version is lost, it starts again from the route.
 //
 // It keeps itself alive until its deadline at the latest. Loop thread only.
 class Execution : public std::enable_shared_from_this<Execution> {
@@ -49,10 +51,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
     Floor floor;
   };
 
-  // Whether the result can be read again. Rows of a table are stored only under a key, as no purge would reach them.
-  enum class Kept : std::uint8_t { whole, without_body };
+  // The memory of a body that cannot be read again. Rows of a table are stored only under a key, as no purge would
+  // reach them.
+  using Unstored = std::optional<MemoryAccount::Lease>;
 
-  Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome, Kept)> done);
+  Execution(CallParts& parts, Setup setup, Fn<void(CallOutcome, Unstored)> done);
 
   // `done` may be called from inside.
   void start();
@@ -91,6 +94,11 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Allowance allowance() const;
   Result<Next> bind(const CallScope& scope, Result<abi::Decision> decided) const;
   void follow(Result<Next> next);
+  // False if the call has to start over.
+  bool pin_plan();
+  Result<bool> has_read_pinned_versions();
+  void unpin();
+  void start_over(bool catalog_is_fresh);
   void await_swaps();
   void scatter(Scatter::Grouping grouping = Scatter::Grouping::stand_ins_apart);
   void gather();
@@ -132,7 +140,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   CallParts& parts_;
   Env& env_;
   Setup setup_;
-  Fn<void(CallOutcome, Kept)> done_;  // Null once the call has ended.
+  Fn<void(CallOutcome, Unstored)> done_;  // Null once the call has ended.
   CallScope scope_;
   CallScope query_scope_;  // For workers: it has no version or program, which the loop changes between stages.
   std::optional<abi::Response> unkept_;  // What the caller gets in the place of the published response.
@@ -146,6 +154,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   BoundPlan plan_;
   Scatter::Grouping grouping_ = Scatter::Grouping::stand_ins_apart;
   Scatter::Replies replies_ = Scatter::Replies::usual;
+  std::unique_ptr<Pinning> pinning_;  // Null for a call of one plan.
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;
   std::optional<Handled> reduced_;  // By the task of the last merge.

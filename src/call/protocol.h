@@ -25,6 +25,12 @@ struct ReadPiece {
   std::uint32_t number = 0;
 };
 
+// The same for a large answer that is not stored. Its coordinator holds it until CancelCall or the deadline.
+struct ReadHeld {
+  Forwarding forwarding;
+  std::uint32_t number = 0;
+};
+
 struct ToCoordinator {
   static constexpr MessageKind kKind{400, Lane::calls};
   // The outcome, or from a node that does not lead the group, who might.
@@ -32,10 +38,11 @@ struct ToCoordinator {
 
   GroupId group;
   std::int64_t time_left_us = 0;
-  std::variant<StartCall, CallId, ReadPiece> wish;  // An id asks for its stored result.
+  std::variant<StartCall, CallId, ReadPiece, ReadHeld> wish;  // An id asks for its stored result.
 };
 
-// No one waits for this call without a key any more. If the message is lost, the call runs to its end.
+// No one waits for this call without a key any more. If the message is lost, it runs, or its answer is held,
+// until its deadline at the latest.
 struct CancelCall {
   static constexpr MessageKind kKind{410, Lane::calls};
   Forwarding forwarding;

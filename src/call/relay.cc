@@ -34,6 +34,7 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
       Targets targets = order_.targets.select(std::views::iota(leg_begin(order_.legs, leg), order_.legs[leg].end));
       Order part{{}, order_.time_left_us, order_.sources, order_.job, std::move(targets), {}, order_.witnessed};
       part.priority = order_.priority;
+      part.pin = order_.pin;
       report_.relayed_bytes += part.size_bytes();
       legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, std::move(part), *this, leg);
     }

@@ -27,12 +27,13 @@ std::string name_partitions(const std::vector<PartitionId>& partitions) {
 }  // namespace
 
 Scatter::Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan,
-                 Instant deadline, Grouping grouping, Replies replies, Done<> done)
+                 Pinning* pinning, Instant deadline, Grouping grouping, Replies replies, Done<> done)
     : env_(env),
       router_(router),
       waves_(waves),
       scope_(scope),
       plan_(plan),
+      pinning_(pinning),
       deadline_(deadline),
       grouping_(grouping),
       done_(std::move(done)),
@@ -64,6 +65,10 @@ Scatter::~Scatter() {
 
 NodeId Scatter::preferred_leader(PartitionId partition) const {
   return scope_.catalog->placement[group_of(partition).value].front();
+}
+
+std::uint32_t Scatter::position_of(PartitionId partition) const {
+  return static_cast<std::uint32_t>(std::ranges::lower_bound(partitions(), partition) - partitions().begin());
 }
 
 void Scatter::ask(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
@@ -166,9 +171,11 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     Part& part = parts_.emplace_back(node);
     part.partitions.assign(targets.partitions.begin(), targets.partitions.end());
     part.legs = legs;
+    part.asked = now;
     Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};
     order.witnessed = !order.legs.empty() && retries_ == 0;
     order.priority = scope_.priority;
+    if (pinning_ != nullptr) pinning_->add_to(order, node);
     other_bytes_ += order.size_bytes();
     part.ask = waves_.order(node, std::move(order), *this, tag);
   }
@@ -188,13 +195,12 @@ void Scatter::ask_for_rest(const Part& part) {
 }
 
 void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer) {
-  const std::vector<PartitionId>& all = plan_.targets.partitions;
   std::vector<std::uint32_t>& waiting = waiting_[std::to_underlying(prefer)];
-  refused_.resize(all.size());
+  refused_.resize(plan_.targets.partitions.size());
   for (const PartitionId partition : partitions) {
     if (gate_.filled(partition) && !planted(PlantedFault::slot_filled_twice)) continue;
     if (router_.leader(group_of(partition)) == failed_host) router_.doubt(group_of(partition));
-    waiting.push_back(static_cast<std::uint32_t>(std::ranges::lower_bound(all, partition) - all.begin()));
+    waiting.push_back(position_of(partition));
     refused_[waiting.back()] = true;
   }
   if (waiting.empty() || retry_timer_.pending()) return;
@@ -227,10 +233,24 @@ bool Scatter::has_moved(std::uint32_t tag) const {
   return false;
 }
 
+// For the partitions that an order has not brought.
+Result<> Scatter::note_loss(const Part& part) {
+  trails_.resize(partitions().size());
+  for (std::size_t at = 0, leg = 0; at < part.partitions.size(); ++at) {
+    if (leg < part.legs.size() && at == part.legs[leg].end) ++leg;
+    if (gate_.filled(part.partitions[at])) continue;
+    Trail& trail = trails_[position_of(part.partitions[at])];
+    trail.add(part.legs.empty() ? part.host : part.legs[leg].host, part.asked);
+    TH_TRY(trail.check(waves_.breaks()));
+  }
+  return {};
+}
+
 void Scatter::on_lost(std::uint32_t tag) {
   Part& part = parts_[tag];
   if (!part.legs.empty()) TH_PROBE("relay.lost");
   part.ask = {};
+  if (Result<> goes_on = note_loss(part); !goes_on) return done_(std::move(goes_on));
   // The whole cell may be cut off, and its members are too many to be tried as relays in turn.
   for (std::size_t leg = 0; leg < part.legs.size(); ++leg)
     router_.doubt(group_of(part.partitions[leg_begin(part.legs, leg)]));
@@ -246,7 +266,10 @@ void Scatter::on_report(std::uint32_t tag, Report report) {
   Result<> taken = take(part, std::move(report));
   if (kept && !part.report) waves_.release({part.host, kept});
   if (!taken) return done_(std::move(taken));
-  if (!part.report || part.report->covered.size() < part.partitions.size()) ask_for_rest(part);
+  if (!part.report || part.report->covered.size() < part.partitions.size()) {
+    if (Result<> goes_on = note_loss(part); !goes_on) return done_(std::move(goes_on));
+    ask_for_rest(part);
+  }
   if (part.report && gate_.complete()) done_({});
 }
 

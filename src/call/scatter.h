@@ -11,6 +11,7 @@
 #include "call/bound_plan.h"
 #include "call/call.h"
 #include "call/gate.h"
+#include "call/pinning.h"
 #include "call/waves.h"
 
 namespace th {
@@ -25,6 +26,7 @@ class Scatter final : Waves::Asker {
     absl::InlinedVector<PartitionId, 6> partitions;
     std::vector<Leg> legs;
     AskId ask;  // While it is out.
+    Instant asked;
     std::shared_ptr<const Report> report;
 
     std::span<const PartitionId> led_partitions() const {
@@ -45,9 +47,10 @@ class Scatter final : Waves::Asker {
   enum class Replies : std::uint8_t { usual, brief };
 
   // Calls `done` when the gate is full or the plan has failed, and again after each evict(). Never from a method that
-  // the owner called, and as the last thing that it does. The scope and the plan outlive it.
-  Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan, Instant deadline,
-          Grouping grouping, Replies replies, Done<> done);
+  // the owner called, and as the last thing that it does. The scope, the plan and the pinning, which may
+  // be null, outlive it.
+  Scatter(Env& env, Router& router, Waves& waves, const CallScope& scope, const BoundPlan& plan, Pinning* pinning,
+          Instant deadline, Grouping grouping, Replies replies, Done<> done);
   ~Scatter() override;
 
   const std::deque<Part>& parts() const { return parts_; }
@@ -85,6 +88,8 @@ class Scatter final : Waves::Asker {
   std::size_t data_nodes() const;
   NodeId preferred_leader(PartitionId partition) const;
   bool awaits_new_leaders() const;
+  std::uint32_t position_of(PartitionId partition) const;
+  Result<> note_loss(const Part& part);
   void ask_waiting();
   void ask_for_rest(const Part& part);
   void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer);
@@ -103,6 +108,7 @@ class Scatter final : Waves::Asker {
   Waves& waves_;
   const CallScope& scope_;
   const BoundPlan& plan_;
+  Pinning* const pinning_;
   const Instant deadline_;
   const Grouping grouping_;
   Done<> done_;
@@ -111,6 +117,7 @@ class Scatter final : Waves::Asker {
   std::uint32_t sources_;
   std::array<std::vector<std::uint32_t>, 2> waiting_;  // By Paths::Prefer: positions in the targets, to ask again.
   std::vector<bool> refused_;                          // By position: whether it ever had to wait. Sized on first use.
+  std::vector<Trail> trails_;  // By position, of the leaders that have not answered. Sized on first use.
   Timer retry_timer_;
   unsigned retries_ = 0;
   NodeId last_host_;

@@ -35,6 +35,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       bus_(bus),
       router_(cluster.router()),
       proposer_(cluster.proposer()),
+      breaks_(env.loop, bus),
       paths_(env.limits, env.self, env.loop.random()),
       witnesses_(env,
                  [this](Report report, bool passed) {
@@ -100,15 +101,25 @@ void Waves::release(KeptSource source) {
 void Waves::release_in_passing(KeptSource source) {
   Host& host = hosts_[source.host];
   if (host.crowded) return release(source);
-  if (host.outbox.releases.empty()) host.releases_since = env_.loop.now();
+  await_a_wave(host);
   host.outbox.releases.push_back(source.kept);
+}
+
+void Waves::unpin_in_passing(NodeId node, PinId id) {
+  Host& host = hosts_[node];
+  await_a_wave(host);
+  host.unpins.push_back(id);
+}
+
+void Waves::await_a_wave(Host& host) {
+  if (!host.has_releases()) host.releases_since = env_.loop.now();
   if (!release_timer_.pending()) release_timer_.start(kReleaseWait, [this] { send_old_releases(); });
 }
 
 void Waves::send_old_releases() {
   bool more = false;
   for (auto& [node, host] : hosts_) {
-    if (host.outbox.releases.empty()) continue;
+    if (!host.has_releases()) continue;
     const bool old = env_.loop.now() - host.releases_since >= kReleaseWait;
     if (old) list(node, host);
     more = more || !old;
@@ -214,6 +225,7 @@ void Waves::send(NodeId node, Wave& wave, Witnesses::Opened direct_poll) {
   wave.releases.clear();
   wave.polls.clear();
   wave.withdrawals.clear();
+  wave.unpins = {};
 }
 
 void Waves::send_wave() {
@@ -250,6 +262,7 @@ void Waves::send_wave() {
     host.awaited = (std::exchange(host.unsent_asks, 0) + 1) / 2;
     in_flight_.awaited += host.awaited > 0 ? 1 : 0;
     if (!host.owes_reply()) host.heard = now;
+    if (!host.unpins.empty()) host.outbox.unpins.set(env_.level, std::exchange(host.unpins, {}));
     send(node, host.outbox, direct_poll);
   }
   in_flight_.awaited -= in_flight_.awaited / kHostsForAStraggler;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "call/paths.h"
+#include "call/trail.h"
 #include "call/witnesses.h"
 #include "cluster/cluster.h"
 #include "shard/host/reply_stream.h"
@@ -58,6 +59,7 @@ class Waves {
 
   Paths& paths() { return paths_; }
   Router& router() { return router_; }
+  const Breaks& breaks() const { return breaks_; }
   // For other coordinators.
   void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 
@@ -80,6 +82,7 @@ class Waves {
   void release(KeptSource source);
   // Waits a while for a wave that goes to its host anyway, as in a relay's next turn, unless that host is crowded.
   void release_in_passing(KeptSource source);
+  void unpin_in_passing(NodeId node, PinId id);
 
   // Whether other calls are running, and so whether a wave is worth waiting for.
   void set_busy(bool busy) { busy_ = busy; }
@@ -96,10 +99,12 @@ class Waves {
     std::size_t awaited = 0;                    // Answers to the last wave, before the next may leave.
     Instant heard;                              // Or when it came to owe a reply.
     Instant mistrusted_until = Instant::min();  // For having been silent, or having a queue.
+    std::vector<PinId> unpins;
     Instant releases_since;
     bool crowded = false;
     ReplyAssembly arriving;
 
+    bool has_releases() const { return !outbox.releases.empty() || !unpins.empty(); }
     // A cancelled ask may still be in the outbox, which only delays a suspicion until the next wave.
     bool owes_reply() const { return open_asks > outbox.orders.size() + outbox.questions.size(); }
   };
@@ -131,6 +136,7 @@ class Waves {
   Witnesses::Opened add_direct_poll(std::int64_t reached);
   void send(NodeId node, Wave& wave, Witnesses::Opened direct_poll);
   void send_wave();
+  void await_a_wave(Host& host);
   void send_old_releases();
   void on_report(NodeId from, Report report);
   void review_witnessed();
@@ -147,6 +153,7 @@ class Waves {
   Bus& bus_;
   Router& router_;
   Proposer& proposer_;
+  Breaks breaks_;  // It hears of a reset before any asker does.
   Paths paths_;
   Witnesses witnesses_;
   Fn<void(Testimony)> testimony_listener_;

@@ -61,7 +61,9 @@ void on_response(const std::shared_ptr<Errand>& errand, HttpResponse response) {
   const std::unexpected refusal(error_of(response));
   const Error& error = refusal.error();
   const bool is_for_another_cluster = error.reason == "handed_over";
-  if (!error.retryable() || is_for_another_cluster || *errand->request.given_up) return errand->done(refusal);
+  const bool may_end_nodes = error.reason == "nodes_lost";
+  if (!error.retryable() || is_for_another_cluster || may_end_nodes || *errand->request.given_up)
+    return errand->done(refusal);
   const bool is_overloaded = error.reason == "overloaded";
   errand->pause = is_overloaded ? kLongestPause : std::min(2 * errand->pause, kLongestPause);
   if (errand->loop.now() + errand->pause >= errand->deadline) {

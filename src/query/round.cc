@@ -245,6 +245,9 @@ Result<Step> Round::advance(Progress progress, Work& work) {
     progress.size_bytes += rows.size_bytes();
     progress.known.push_back(std::move(rows));
   }
+  StageResults with_this = progress.stages;
+  with_this.add(round.stage_, {});
+  round.is_last_ = progress.whole && !with_this.first_missing(progress.tree);
   const Digest hash = hash_of(round.plan().args);
   round.version_ = {.artifact = hash, .native = hash, .tables = progress.asked->tables};
   note_seen_tables(*progress.asked->catalog, round.version_);

@@ -46,6 +46,8 @@ class Round {
   // Says what to do about a cap that the stage has met.
   Error with_advice(Error error) const;
 
+  // Whether the answer follows, once this stage has run.
+  bool is_last() const { return is_last_; }
   // Both of its hashes are that of the stage's function. Its tables are all that the statement names.
   const ServiceVersion& version() const { return version_; }
   const std::shared_ptr<const Program>& program() const { return program_; }
@@ -57,6 +59,7 @@ class Round {
 
   std::shared_ptr<const Progress> progress_;
   Tree stage_;
+  bool is_last_ = false;
   ServiceVersion version_;
   std::shared_ptr<const Program> program_;
 };

@@ -5,7 +5,70 @@
 namespace th::sim {
 namespace {
 
-class Forwarded : public Script {};
+class Forwarded : public Script {
+ protected:
+  // Ends each node that `victim_of` names, up to so many, and starts it again a second later. Returns how many.
+  int end_nodes(const Expected& reply, int most, const std::function<NodeId(const fake::Packet&)>& victim_of) {
+    int deaths = 0;
+    std::set<NodeId> down;
+    drop("poison", [&](const fake::Packet& packet) {
+      const NodeId victim = victim_of(packet);
+      if (!victim || down.contains(victim)) return static_cast<bool>(victim);
+      if (deaths == most) return false;
+      ++deaths;
+      down.insert(victim);
+      world.after(5ms, [this, victim] { bed.host(victim).crash(); });
+      world.after(1s, [this, &down, victim] {
+        EXPECT_TRUE(bed.start(victim));
+        down.erase(victim);
+      });
+      return true;
+    });
+    EXPECT_TRUE(world.run_until([&] { return reply->has_value() && down.empty(); }, 60s));
+    lift("poison");
+    return deaths;
+  }
+
+  static NodeId coordinator_of(const fake::Packet& packet) {
+    const bool has_orders = !read<Wave>(packet).value_or(Wave()).orders.empty();
+    return has_orders && is_gateway(packet.from) ? packet.from : NodeId();
+  }
+  static NodeId host_of(const fake::Packet& packet) {
+    const std::vector<Order> orders = read<Wave>(packet).value_or(Wave()).orders;
+    return !orders.empty() && orders[0].legs.empty() ? packet.to : NodeId();
+  }
+
+  Expected count_one_account(NodeId door) {
+    const std::string sql = fmt::format("select count(*) from marks where account = {}", account_in(kPartition));
+    return send(query(sql), door, 20s);
+  }
+};
+
+TEST_P(Forwarded, AStatementThatEndsEachCoordinatorStopsAfterTheSecond) {
+  const Expected reply = count_one_account(NodeId(5));
+  EXPECT_EQ(end_nodes(reply, 10, coordinator_of), 2);
+  EXPECT_THAT(await(reply), HasStatus(503));
+  EXPECT_THAT(await(reply).body, testing::HasSubstr("nodes_lost"));
+}
+
+TEST_P(Forwarded, AStatementThatEndsEachHostStopsAfterTheSecond) {
+  const Expected reply = count_one_account(kGateway);
+  EXPECT_EQ(end_nodes(reply, 10, host_of), 2);
+  EXPECT_THAT(await(reply), HasStatus(503));
+  EXPECT_THAT(await(reply).body, testing::HasSubstr("nodes_lost"));
+}
+
+TEST_P(Forwarded, AStatementOutlastsOneCoordinator) {
+  const Expected reply = count_one_account(NodeId(5));
+  EXPECT_EQ(end_nodes(reply, 1, coordinator_of), 1);
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+TEST_P(Forwarded, AStatementOutlastsOneHost) {
+  const Expected reply = count_one_account(kGateway);
+  EXPECT_EQ(end_nodes(reply, 1, host_of), 1);
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
 
 TEST_P(Forwarded, ACallWithoutAKeyThatIsSentAgainIsOrderedOnce) {
   const NodeId door(5);

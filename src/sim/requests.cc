@@ -46,6 +46,10 @@ HttpRequest with_versions(HttpRequest definition) {
   return definition;
 }
 
+HttpRequest query(std::string_view sql) {
+  return with_body("POST", "/v1/query", "application/json", json{{"sql", sql}}.dump());
+}
+
 HttpRequest drop_table(std::string_view name) { return {"DELETE", fmt::format("/v1/tables/{}", name)}; }
 
 HttpRequest purge_table() { return {"POST", fmt::format("/v1/tables/{}/purge", kTable)}; }

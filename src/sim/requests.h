@@ -26,6 +26,7 @@ HttpRequest delete_rows(const std::vector<Ledger::Version>& keys);
 HttpRequest read_key(std::int64_t account);
 HttpRequest deploy(Bytes wasm);
 HttpRequest ask(const Question& question);
+HttpRequest query(std::string_view sql);
 
 // True for no reply, and for an error that says that trying again may help.
 bool is_retryable(const Reply& reply);

@@ -10,9 +10,7 @@ class SlowLink : public Script {
   // Passes the matching messages one after another, each when its last byte would have arrived, until the reply comes.
   HttpResponse fetch_through(const Match& link, std::int64_t bytes_per_s, NodeId via, HttpRequest request) {
     hold("link", link);
-    request.headers.emplace_back("tallyhost-deadline-ms", "20000");
-    const auto reply = std::make_shared<std::optional<Reply>>();
-    bed.send(via, std::move(request), 30s, [reply](const Reply& got) { *reply = got; });
+    const Expected reply = send(std::move(request), via, 20s);
     while (world.run_until([&] { return reply->has_value() || !net.held().empty(); }) && !reply->has_value()) {
       const std::int64_t bytes = std::ssize(net.held().front().bytes);
       passed_bytes += bytes;
@@ -45,6 +43,53 @@ TEST_P(SlowLink, APartialThatTakesLongerThanAHostMayBeSilentIsSentOnce) {
   EXPECT_LT(passed_bytes, 60'000 * 20);
 }
 
+class Listing : public SlowLink {
+ protected:
+  static constexpr NodeId kDoor{9};
+  static constexpr std::string_view kSql = "select row, repeat('x', 1000) as text from marks order by row";
+
+  void SetUp() override {
+    SlowLink::SetUp();
+    insert(6000);
+    world.limits().transfer_chunk_bytes = 1_MiB;
+    whole = await(send(query(kSql), kGateway, 20s));
+    ASSERT_EQ(whole.status, 200U) << whole.body;
+    drop("watch", [this](const Packet& packet) {
+      for (const Order& order : read<Wave>(packet).value_or(Wave()).orders)
+        runs += order.legs.empty() && order.targets.partitions[0] == kPartition ? 1 : 0;
+      return false;
+    });
+  }
+
+  HttpResponse whole;
+  int runs = 0;
+};
+
+TEST_P(Listing, ThatTakesLongerThanACoordinatorMayBeSilentRunsOnce) {
+  const auto link = [](const Packet& it) { return is_gateway(it.from) && it.to == kDoor && it.lane == Lane::calls; };
+  const HttpResponse got = fetch_through(link, 5'000'000, kDoor, query(kSql));
+  ASSERT_EQ(got.status, 200U) << got.body;
+  EXPECT_TRUE(got.body == whole.body);
+  EXPECT_EQ(runs, 1);
+}
+
+TEST_P(Listing, WhoseCoordinatorEndsAmidItsPiecesRunsAgain) {
+  const auto is_second_piece = [](const Packet& packet) {
+    const auto message = read<ToCoordinator>(packet);
+    const ReadHeld* const wish = message ? std::get_if<ReadHeld>(&message->wish) : nullptr;
+    return wish != nullptr && wish->number == 1;
+  };
+  hold("piece", is_second_piece);
+  const Expected reply = send(query(kSql), kDoor, 20s);
+  ASSERT_TRUE(run_until_held(is_second_piece));
+  bed.host(net.held().front().to).crash();
+  lift("piece");
+  const HttpResponse got = await(reply);
+  ASSERT_EQ(got.status, 200U) << got.body;
+  EXPECT_TRUE(got.body == whole.body);
+  EXPECT_EQ(runs, 2);
+}
+
 TEST_P(SlowLink, AReadOfRowsIsAwaitedForLongerEachTime) {
   insert(1000);
   const NodeId host = bed.leader(kGroup);
@@ -64,6 +109,7 @@ TEST_P(SlowLink, AReadOfRowsIsAwaitedForLongerEachTime) {
   EXPECT_EQ(answers, 2);
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, Listing, testing::Values(1));
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowLink, testing::Values(1));
 
 }  // namespace

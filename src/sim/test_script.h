@@ -68,6 +68,13 @@ class Script : public testing::TestWithParam<std::uint64_t> {
     return expected;
   }
 
+  Expected send(HttpRequest request, NodeId via, Duration deadline) {
+    request.headers.emplace_back("tallyhost-deadline-ms", std::to_string(deadline / 1ms));
+    auto expected = std::make_shared<std::optional<Reply>>();
+    bed.send(via, std::move(request), deadline + 10s, [expected](const Reply& reply) { *expected = reply; });
+    return expected;
+  }
+
   // Status 0 stands for a broken connection.
   HttpResponse await(const Expected& expected) {
     EXPECT_TRUE(world.run_until([&] { return expected->has_value(); }));

@@ -1,11 +1,13 @@
-"""Hosts drop the orders of calls that have ended."""
+"""Nodes drop the work of calls that have ended."""
 
+import json
+import time
 from pathlib import Path
 
 import payments
 import pytest
 from conftest import StartCluster
-from harness import Cluster, Response, eventually, tallyhost
+from harness import Cluster, Response, connect, eventually, tallyhost
 from payments import Payment
 
 SERVICE = """
@@ -82,3 +84,37 @@ def test_a_function_that_runs_for_a_failed_call_is_stopped(start_cluster: StartC
     )
     assert max(cluster.metric("shard_seconds_total", node) for node in cluster.ids) < 5
     assert cluster.call("payments/slow", {"spin": SECOND // 10, "most": 1000}).ok() == 100
+
+
+def cpu_s(cluster: Cluster) -> float:
+    stats = (Path(f"/proc/{cluster.pid(node)}/stat").read_text().split() for node in cluster.ids)
+    return sum(int(stat[13]) + int(stat[14]) for stat in stats) / 100
+
+
+SERIES = "generate_series(1, 100000)"
+ENDLESS_CALLS = {
+    "coordinator": ("/v1/query", {"sql": f"select count(*) from {SERIES} a(x), {SERIES} b(y) where x + y < 0"}),
+    "hosts": ("/services/payments/endless", {"spin": 0, "most": 1000}),
+}
+
+
+@pytest.mark.parametrize("busy", ENDLESS_CALLS)
+def test_a_call_stops_once_its_client_has_hung_up(start_cluster: StartCluster, wasm: Path, busy: str) -> None:
+    """Each would run until its cap of 10 s of CPU ended it."""
+    cluster = serve(start_cluster, wasm)
+    path, body = ENDLESS_CALLS[busy]
+    headers = {"Authorization": f"Bearer {cluster.token}", "Content-Type": "application/json"}
+    connection = connect(cluster.url(1))
+    before_s = cpu_s(cluster)
+    connection.request("POST", path, json.dumps(body), headers | {"Tallyhost-Deadline-Ms": "60000"})
+    eventually(lambda: cpu_s(cluster) > before_s + 1, "the call to run")
+    connection.close()
+    hung_up_s = cpu_s(cluster)
+
+    def is_quiet() -> bool:
+        start_s = cpu_s(cluster)
+        time.sleep(0.5)
+        return cpu_s(cluster) < start_s + 0.25
+
+    eventually(is_quiet, "the nodes to be idle")
+    assert cpu_s(cluster) < hung_up_s + 6

@@ -8,6 +8,7 @@
 #include "partial/windows.h"
 #include "query/query.h"
 #include "rows/scan/row_selector.h"
+#include "shard/run/versions.h"
 
 namespace th {
 namespace {
@@ -143,7 +144,10 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   void follow_anew() {
-    running_order_ = std::make_unique<running::RunningOrder>(owner_.env_, owner_.runner_.timelines(), part_, windows_);
+    OrderRun::Setup asked = part_;
+    asked.job.references = references_;  // Their tables are read from the same versions.
+    running_order_ =
+        std::make_unique<running::RunningOrder>(owner_.env_, owner_.runner_.timelines(), std::move(asked), windows_);
     follow();
   }
 
@@ -179,12 +183,14 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     owner_.runner_.scan(simple_order(), std::bind_front(&Run::conclude, shared_from_this()));
   }
 
+  // The run ends with the sums' outcome, unless they hand it back.
   void sum_simply() {
-    auto scans = [self = shared_from_this()](const OrderRun::Setup& setup, Fn<void(Outcome)> /*done*/) {
+    auto scans = [self = shared_from_this()](const OrderRun::Setup& setup, Fn<void(Outcome)> done) {
+      self->done_ = std::move(done);
       self->part_.served = setup.served;
       setup.served == Served::first_call || setup.served == Served::too_costly ? self->go_on() : self->scan_simply();
     };
-    owner_.runner_.sums().run(simple_order(), std::bind_front(&Run::conclude, shared_from_this()), std::move(scans));
+    owner_.runner_.sums().run(simple_order(), take_done(), std::move(scans));
   }
 
   void go_on() {
@@ -383,8 +389,18 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     may_scan ? scan_simply() : conclude(std::move(outcome));
   }
 
+  // It says which versions the order has moved to by now, unless the outcome is of still later ones.
+  Fn<void(Outcome)> take_done() {
+    return
+        [done = std::move(done_), is_newer = is_newer_,
+         versions = part_.order.pin->id ? versions_of(part_.shards) : OrderRun::Versions()](Outcome outcome) mutable {
+          outcome.newer |= is_newer;
+          if (outcome.moved_to.empty()) outcome.moved_to = std::move(versions);
+          done(std::move(outcome));
+        };
+  }
+
   void conclude(Outcome outcome) {
-    outcome.newer |= is_newer_;
     room_.release();
     for (const Reading& reading : readings_) {
       if (const auto& piece = labellings_[reading.labelling].own) owner_.pieces_.add(reading.setup, piece);
@@ -394,7 +410,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       auto waiting = owner_.making_.extract(*making_);
       for (Task& task : waiting.mapped()) task();
     }
-    done_(std::move(outcome));
+    take_done()(std::move(outcome));
   }
 
   void offer_for_comparison() {

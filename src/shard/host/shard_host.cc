@@ -7,9 +7,9 @@
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/metrics.h"
-#include "shard/host/changed_columns.h"
 #include "shard/run/find_program.h"
 #include "shard/run/stage_run.h"
+#include "shard/run/versions.h"
 
 namespace th {
 namespace {
@@ -24,14 +24,6 @@ constexpr std::uint64_t kLargeTalliesInAStore = 256;
 std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, GroupId group) {
   const auto machine = replicas.machine(group);
   return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
-}
-
-Result<> check_whole(const Job& job, const Program& program, std::span<const OrderRun::Shard> shards) {
-  for (const OrderRun::Shard& shard : shards) {
-    for (const ScanSpec& input : job.inputs) TH_TRY(shard.version->check_whole(input.table));
-    for (const Job::Reference& labels : job.references) TH_TRY(shard.version->check_whole(labels.input.table));
-  }
-  return check_changed_columns(job, program, shards);
 }
 
 HostWaits waits_of(const OrderRun::Outcome& outcome, Duration fence, Duration since_fence) {
@@ -85,6 +77,7 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
   ReplyBox& replies = box(from);
   replies.owe(wave.orders.size() + wave.questions.size(), Duration(wave.hold_us));
   for (const KeptId id : wave.releases) kept_.release(id);
+  for (const PinId id : *wave.unpins) pins_.release(id);
   for (Question& question : wave.questions) {
     const AskId id = question.id;
     const Instant deadline = env_.loop.now() + Duration(question.time_left_us);
@@ -179,26 +172,13 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     }
   }
   if (shards.empty()) return reply(accepted.coordinator, std::move(report));
-  if (const Result<> whole = check_whole(accepted.job, *program, shards); !whole) {
-    report.partial = std::unexpected(whole.error());
-    return reply(accepted.coordinator, std::move(report));
-  }
-
-  const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
   if (open_orders_ > env_.limits.queued_orders && !accepted.wave->found_host_idle) {
     report.partial = fail(Code::unavailable, "overloaded", "node {} has too much work queued", env_.self);
     return reply(accepted.coordinator, std::move(report));
   }
 
-  auto on_outcome =
-      [this, deadline, coordinator = accepted.coordinator, report = std::move(report), arrived = accepted.arrived,
-       fenced = accepted.wave->fenced, wants_receipt = accepted.job.wants_receipt,
-       job = accepted.order.targets.keys ? 0 : checksum(accepted.order.job)](OrderRun::Outcome outcome) mutable {
-        report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
-        record_load(report, outcome);
-        complete(report, std::move(outcome), coordinator, deadline, wants_receipt, job);
-        reply(coordinator, std::move(report), deadline);
-      };
+  const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
+  const Instant fenced = accepted.wave->fenced;
   const auto withdrawn = withdrawn_.find({accepted.coordinator, accepted.order.id});
   OrderRun::Setup setup{.order = std::move(accepted.order),
                         .job = std::move(accepted.job),
@@ -209,6 +189,21 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
                         .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
   setup.dear = setup.turn().cost > env_.limits.call_wait_target;
+  Fn<void(OrderRun::Outcome&)> pin = setup.order.pin->id ? pins_.apply(setup, report.covered) : nullptr;
+  if (const Result<> readable = check_versions(setup.job, *setup.program, setup.shards); !readable) {
+    report.partial = std::unexpected(readable.error());
+    return reply(accepted.coordinator, std::move(report));
+  }
+  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
+                     arrived = accepted.arrived, fenced, wants_receipt = setup.job.wants_receipt, pin = std::move(pin),
+                     job =
+                         setup.order.targets.keys ? 0 : checksum(setup.order.job)](OrderRun::Outcome outcome) mutable {
+    report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
+    record_load(report, outcome);
+    if (pin) pin(outcome);
+    complete(report, std::move(outcome), coordinator, deadline, wants_receipt || pin, job);
+    reply(coordinator, std::move(report), deadline);
+  };
   composites_.run(std::move(setup), std::move(on_outcome));
 }
 
@@ -219,7 +214,7 @@ void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outco
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
-                         bool wants_receipt, std::uint64_t job) {
+                         bool wants_details, std::uint64_t job) {
   if (outcome.details.size() != report.covered.size()) {
     report.partial = broken_assertion("a host ran as many partitions as it reports");
     return;
@@ -237,7 +232,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
   invocations_.Increment(static_cast<double>(outcome.details.size()));
   rows_.Increment(static_cast<double>(read_rows));
   worked_s_.Increment(std::chrono::duration<double>(outcome.worked).count());
-  if (wants_receipt) report.details = std::move(outcome.details);
+  if (wants_details) report.details = std::move(outcome.details);
   for (CoveredDetail& detail : report.details) detail.host = env_.self;
 
   report.partial = [&]() -> Result<Bytes> {

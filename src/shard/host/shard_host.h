@@ -9,6 +9,7 @@
 #include "shard/host/composite_run.h"
 #include "shard/host/kept_store.h"
 #include "shard/host/order_runner.h"
+#include "shard/host/pins.h"
 #include "shard/host/reply_box.h"
 #include "shard/run/reuse_comparison.h"
 
@@ -57,7 +58,7 @@ class ShardHost {
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
   void record_load(const Report& report, const OrderRun::Outcome& outcome);
-  void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_receipt,
+  void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_details,
                 std::uint64_t job);
   KeptStore::Origin origin_of(const Report& report, std::uint64_t job) const;
   void reply(NodeId coordinator, Report report, Instant deadline = Instant::max());
@@ -73,6 +74,7 @@ class ShardHost {
   OrderRunner runner_;
   ReuseComparison comparison_;
   CompositeRunner composites_{env_, scheduler_, runner_, comparison_};
+  Pins pins_{env_.loop};
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;

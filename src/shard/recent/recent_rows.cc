@@ -50,7 +50,9 @@ std::optional<OrderRun::Outcome> RecentRows::run(const OrderRun::Setup& setup, c
   const Instant now = env_.loop.now();
   const Sizes sizes(env_.limits);
   const std::vector<std::uint32_t> columns = timeline::positions_of(job.inputs[0], shape);
-  const timeline::Scope scope = timelines_.reach(setup, columns);
+  const std::optional<timeline::Scope> reached = timelines_.reach(setup, columns);
+  if (!reached) return std::nullopt;
+  const timeline::Scope& scope = *reached;
   const timeline::Moment& moment = *scope.moment;
   if (moment.guess_rows({subject.window.min, INT64_MAX}) > sizes.most_rows) return std::nullopt;
 
@@ -81,6 +83,9 @@ std::optional<OrderRun::Outcome> RecentRows::run(const OrderRun::Setup& setup, c
   TH_PROBE("recent.answered");
   orders_.Increment();
   (*outcome)->newer = scope.is_newer_than(setup);
+  if (setup.order.pin->id) {
+    for (const timeline::Moment::Member& member : moment.members()) (*outcome)->moved_to.push_back(member.version);
+  }
   return *std::move(outcome);
 }
 

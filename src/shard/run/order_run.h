@@ -24,6 +24,7 @@ namespace th {
 class OrderRun : public std::enable_shared_from_this<OrderRun> {
  public:
   using Shard = Feed::Shard;
+  using Versions = std::vector<std::shared_ptr<const PartitionVersion>>;
 
   struct Setup {
     Order order;
@@ -44,6 +45,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::shared_ptr<const std::atomic<bool>> withdrawn;  // May be null. Once it is set, nobody waits for the outcome.
     Served served = Served::failed;                      // Why it reads all its rows, if it does.
     bool exact_versions = false;                         // No later change than the shards' may be in its outcome.
+    bool follows_a_plan = false;                         // An earlier plan of its call has read some of these versions.
     bool counted = false;                                // Its partial is one for a RunningPartial.
     bool may_run_on = false;  // A running tally would suit it. Sums then pass it on if they are large, and say so:
     bool has_large_sums = false;
@@ -66,6 +68,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool reused = false;  // Some of it came from a cache, and not from the shards' rows.
     bool newer = false;   // It may hold later changes than the shards' versions do.
     Duration parked{};    // For the disk.
+    Versions moved_to;    // By shard, if the order has a pin and was run on later versions than it came with.
   };
 
   // Calls `done` on the loop.

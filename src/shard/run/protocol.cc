@@ -39,9 +39,7 @@ std::uint64_t Order::size_bytes() const {
          (targets.keys ? 9 * targets.key_ends.back() : 0);
 }
 
-bool Report::ends_call() const {
-  if (partial) return false;
-  const Error& error = partial.error();
+bool ends_call(const Error& error) {
   return error.code != Code::io && error.code != Code::corrupt && error.reason != rows::kBlockRetired;
 }
 

@@ -22,6 +22,8 @@ namespace th {
 using AskId = Id<struct AskTag, std::uint64_t>;
 // Names the tallies that a host kept from one execution of one order.
 using KeptId = Id<struct KeptTag, std::uint64_t>;
+// Names the versions of partitions that hosts keep for one call, so that all its plans read them. Random.
+using PinId = Id<struct PinTag, std::uint64_t>;
 // Counts the polls of one run of a coordinator. See call/witnesses.h.
 using PollId = Id<struct PollTag, std::uint64_t>;
 // One principal's calls to one route of one service: the unit by which costs are learnt.
@@ -116,6 +118,15 @@ struct Priority {
   bool operator==(const Priority&) const = default;
 };
 
+// Of a plan that is one of several. See call/pinning.h.
+struct PlanPin {
+  PinId id;
+  bool is_last = false;          // No plan will follow this one.
+  std::vector<TableId> earlier;  // What the plans before it have read.
+
+  bool operator==(const PlanPin&) const = default;
+};
+
 struct Order {
   AskId id;
   std::int64_t time_left_us = 0;
@@ -125,6 +136,7 @@ struct Order {
   std::vector<Leg> legs;   // If there are any, the receiver is to relay the order.
   bool witnessed = false;  // Its coordinator counts the majority of the fence, so the host asks no voters.
   Since<3, Priority> priority;
+  Since<4, PlanPin> pin;
 
   bool legs_fit() const;
   // About what it takes on the wire.
@@ -162,6 +174,7 @@ struct Wave {
   std::vector<Poll> polls;
   std::int64_t hold_us = 0;        // How long a finished reply may wait for others.
   std::vector<AskId> withdrawals;  // Orders whose calls have ended. Each still gets a report.
+  Since<4, std::vector<PinId>> unpins;
 };
 
 // A partition that passed the fence and is in the partial.
@@ -197,6 +210,9 @@ struct HostWaits {
   bool operator==(const HostWaits&) const = default;
 };
 
+// Whether asking again, perhaps elsewhere, cannot mend this error of an order.
+bool ends_call(const Error& error);
+
 // The reply to an order. Both lists keep the order's order.
 struct Report {
   AskId id;
@@ -204,7 +220,7 @@ struct Report {
   std::vector<Declined> declined;
   Result<Bytes> partial;  // Of all the covered partitions.
   KeptId kept;
-  std::vector<CoveredDetail> details;  // If the job wants a receipt.
+  std::vector<CoveredDetail> details;  // If the job wants a receipt, or the order has a pin.
   std::uint64_t rows = 0;
   PartitionId slowest;
   std::uint32_t slowest_us = 0;
@@ -215,8 +231,7 @@ struct Report {
   Since<3, std::uint32_t> queue_us;
   Since<3, HostWaits> waits;  // A relay tells none.
 
-  // Whether it is an error that asking again, perhaps elsewhere, cannot mend.
-  bool ends_call() const;
+  bool ends_call() const { return !partial && th::ends_call(partial.error()); }
   // Takes in all that another report says of its covered partitions, but its partial.
   void count_in(const Report& other);
   // About what it takes on the wire, if it has a partial.

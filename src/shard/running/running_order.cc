@@ -53,9 +53,9 @@ bool RunningOrder::suits(const Limits& limits, const OrderRun::Setup& setup) {
          rows::indexed_filter(*table_of(setup.shards[0])->layout->shape, job.inputs[0].filters) == nullptr;
 }
 
-RunningOrder::RunningOrder(Env& env, timeline::Timelines& timelines, const OrderRun::Setup& setup,
+RunningOrder::RunningOrder(Env& env, timeline::Timelines& timelines, OrderRun::Setup setup,
                            std::vector<Job::Window> windows)
-    : env_(env), timelines_(timelines), asked_(setup), filters_(std::move(windows)) {}
+    : env_(env), timelines_(timelines), asked_(std::move(setup)), filters_(std::move(windows)) {}
 
 // After a failure, a scan tells what is wrong.
 bool RunningOrder::find_windows() {
@@ -65,6 +65,7 @@ bool RunningOrder::find_windows() {
   family_.clear();
   for (const Job::Window& filters : filters_) {
     Job job = asked_.job;
+    job.references.clear();
     job.narrow_to(filters);
     Result<sums::Subject> subject = sums::subject_of(*asked_.program, job, shape, asked_.deadline - env_.loop.now());
     if (!subject) return false;
@@ -72,8 +73,9 @@ bool RunningOrder::find_windows() {
     std::ranges::copy(subject->filters, std::back_inserter(all.filters));
     windows_.push_back({all.with_filters(std::move(subject->filters)), subject->window});
   }
-  scope_ = timelines_.reach(asked_, timeline::positions_of(all, shape));
-  return true;
+  std::optional<timeline::Scope> scope = timelines_.reach(asked_, timeline::positions_of(all, shape));
+  if (scope) scope_ = *std::move(scope);
+  return scope.has_value();
 }
 
 Result<bool> RunningOrder::move(OrderRun::Setup& setup) {

@@ -17,9 +17,8 @@ class RunningOrder {
   // Whether such an order could be one, if it kept all keys.
   static bool suits(const Limits& limits, const OrderRun::Setup& setup);
 
-  // The setup is that of the windows' orders, less their filters.
-  RunningOrder(Env& env, timeline::Timelines& timelines, const OrderRun::Setup& setup,
-               std::vector<Job::Window> windows);
+  // The setup is that of the windows' orders, less their filters, and with the references whose labels go with them.
+  RunningOrder(Env& env, timeline::Timelines& timelines, OrderRun::Setup setup, std::vector<Job::Window> windows);
 
   // On a worker, and again if it is worth another try. False if the order is for the usual ways. Otherwise `setup` now
   // has the versions of one moment, and partial() is of that moment, unless none was kept that leads to it.

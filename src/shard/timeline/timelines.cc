@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/metrics.h"
+#include "shard/run/versions.h"
 
 namespace th::timeline {
 namespace {
@@ -53,7 +54,16 @@ Timelines::Timelines(Env& env, Scheduler& scheduler, Versions versions)
       size_gauge_(
           env.metrics.gauge("partial_cache_bytes", "Memory held by running tallies and copies of recent rows")) {}
 
-Scope Timelines::reach(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns) {
+std::optional<Scope> Timelines::reach(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns) {
+  Scope scope = catch_up(setup, columns);
+  const auto may_read = [&](const OrderRun::Shard& shard, const Moment::Member& member) {
+    return shard.version == member.version.get() || may_move_to(setup, shard, *member.version);
+  };
+  if (!std::ranges::equal(setup.shards, scope.moment->members(), may_read)) return std::nullopt;
+  return scope;
+}
+
+Scope Timelines::catch_up(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns) {
   const Instant now = env_.loop.now();
   const auto& shards = setup.shards;
   Name name{setup.job.inputs[0].table, std::vector<PartitionId>(shards.size())};

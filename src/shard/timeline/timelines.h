@@ -33,8 +33,9 @@ class Timelines {
 
   Timelines(Env& env, Scheduler& scheduler, Versions versions);
 
-  // At least as new as the order's versions, which all have its table. See Timeline::catch_up().
-  Scope reach(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns);
+  // At least as new as the order's versions, which all have its table. See Timeline::catch_up(). None if the order may
+  // not read the timeline's moment, which follows whatever its partitions apply.
+  std::optional<Scope> reach(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns);
   Cache& cache() { return cache_; }
 
  private:
@@ -49,6 +50,7 @@ class Timelines {
     std::uint64_t orders = 0;
   };
 
+  Scope catch_up(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns);
   std::shared_ptr<Timeline> find(const Name& name, Instant now);
   std::shared_ptr<Timeline> open(const Name& name, Timeline::Members members, Instant now, const Timeline* outdated);
   void make_room(TableId table, Instant now);

@@ -1,4 +1,4 @@
-#include "shard/host/changed_columns.h"
+#include "shard/run/changed_columns.h"
 
 #include <algorithm>
 
