@@ -5,6 +5,7 @@ import dataclasses
 import json
 
 import pytest
+from faultrun.balancer import STATEMENTS, balance
 from faultrun.caller import census
 from faultrun.checker import judge
 from faultrun.labeller import labelling, rows_by_label
@@ -246,6 +247,7 @@ CORRECT = {
     "during that write": labelled(87, 2),
     "second label": answered(labelling(LABELS, account=1, label=3), 89, {"replaced": 1}),
     "after the second label": labelled(90, 3),
+    "balance": answered(balance(STATEMENTS[0]), 91, {"rows": [{"gap": 0}]}),
     "last rows": listing(1, 101, A, C),
     "other last rows": listing(2, 102, B, D),
     "last call": result("last", 103, A, B, C, D),
@@ -284,6 +286,7 @@ DOCTORED = {
     "a label ahead of its write": ("labels", {"during that write": labelled(87, 3)}),
     "a row under two labels": ("labels", {"both": labelled(89, 2, 3)}),
     "a labelled row that is missed": ("labels", {"none": labelled(88)}),
+    "books that do not balance": ("one version", edited("balance", rows=[{"gap": 7}])),
     "a stale label": ("labels", {"after the second label": labelled(90, 2)}),
     "a write seen and then not": ("P2 order", edited("and again", **counted([A, B, C]))),
     "a second result": ("P3", edited("replay", accepted=6)),

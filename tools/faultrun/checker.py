@@ -2,6 +2,7 @@
 
 import collections
 import itertools
+import json
 import math
 from typing import Any
 
@@ -65,6 +66,8 @@ def judge(record: Record) -> Verdict:
     check_restore(record, history, verdict)
     for purge in record.named("purge"):
         check_purge(purge, record, verdict)
+    for statement in record.of_kind("balance"):
+        check_balance(statement, verdict)
     for sample in record.named("metrics"):
         check_alarms(sample, verdict)
     for exchange in record.exchanges + record.restored:
@@ -82,6 +85,12 @@ def check_purge(purge: dict[str, Any], record: Record, verdict: Verdict) -> None
         return
     if purge["before"] or purge["after"]:
         verdict.expect("purge", not purge["after"], lambda: f"at {purge['at']:.1f} s it is in {purge['after']}")
+
+
+def check_balance(statement: Exchange, verdict: Verdict) -> None:
+    if statement.status == 200:
+        balances = json.loads(statement.answer)["rows"] == [{"gap": 0}]
+        verdict.expect("one version", balances, lambda: f"{statement} {statement.request.body}: {statement.answer}")
 
 
 def check_alarms(sample: dict[str, Any], verdict: Verdict) -> None:

@@ -14,6 +14,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
+from .balancer import BOOK_SCHEMA, ENTRIES, SLIPS, Balancer
 from .caller import SERVICE, Browser, Caller, burst, census, cheap_call
 from .client import Client
 from .labeller import Labeller, labels_schema
@@ -35,7 +36,7 @@ BOOKKEEPERS = 6
 ANALYSTS = 24
 LATECOMERS = 12
 UPDATERS = 12
-LONE_CLIENTS = 13
+LONE_CLIENTS = 15
 FIRST_LEDGER_ACCOUNT = 10**6
 KEEPER_EVERY_S = 5
 BURST_EVERY_S, BURST_OF_S = 25, 5  # A burst has as many calls as the callers make in that time.
@@ -43,6 +44,7 @@ MOST_IN_A_BURST = 400
 CALLS_AFTER_DEPLOY = 8
 METER_EVERY_S = 0.2
 LABELS_EVERY_S = 0.5
+BALANCE_EVERY_S = 0.1
 DEPLOY_EVERY_S = 8
 STEWARD_EVERY_S = 2
 SETUP_ATTEMPTS = 100
@@ -84,6 +86,7 @@ class Recorder:
         self._bookkeepers: list[Bookkeeper] = []  # The first is the keeper.
         self._latecomer = Latecomer(client, [])
         self._labeller = Labeller(client)
+        self._balancer = Balancer(client)
         self._dropper = Dropper(client, self._stopping)
         self._last_keyed_deploy: tuple[Request, bytes] | None = None
         self._writers: list[Writer] = []
@@ -99,6 +102,7 @@ class Recorder:
         tables = {TABLE: json.dumps(SCHEMA), LEDGER: ledger_schema(LONG_RETENTION_DAYS)}
         tables |= {table: updates_schema(table) for table in (VERSIONED, PLAIN)}
         tables |= {table: labels_schema(table) for table in (LABELS, LABELLED)}
+        tables |= {f"/v1/tables/{table}": BOOK_SCHEMA for table in (ENTRIES, SLIPS)}
         for path, schema in (tables | {LATE: PLAIN_SCHEMA, SCRATCH: PLAIN_SCHEMA}).items():
             self._set_up("DELETE", path, may_be_absent=True)
             self._set_up("PUT", path, schema)
@@ -172,6 +176,7 @@ class Recorder:
         loops += [(step, DEPLOY_EVERY_S) for step in (withdrawer.take_rights, withdrawer.remove_service)]
         loops += [(self._dropper.step, STEWARD_EVERY_S)]
         loops += [(step, LABELS_EVERY_S) for step in (self._labeller.step, self._labeller.ask)]
+        loops += [(step, BALANCE_EVERY_S) for step in (self._balancer.step, self._balancer.ask)]
         loops += [(writer.step, WRITERS / rate) for writer in self._writers]
         loops += [(caller.step, CALLERS / rate) for caller in callers]
         loops += [(browser.step, browser_gap_s) for browser in browsers]
@@ -197,6 +202,7 @@ class Recorder:
         jobs += [self._pool.submit(self._last_read, account, LEDGER) for account in self._ledger_accounts]
         jobs += [self._pool.submit(self._latecomer.read, account) for account in self._accounts]
         jobs += [self._pool.submit(self._dropper.look_again), self._pool.submit(self._labeller.ask_last)]
+        jobs += [self._pool.submit(self._balancer.ask_last)]
         jobs += [self._pool.submit(updater.read_all) for updater in self._updaters]
         jobs += [self._pool.submit(self._last_call, at, url) for at, url in enumerate(self._client.urls)]
         self._within_patience(jobs)

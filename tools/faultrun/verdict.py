@@ -17,6 +17,7 @@ PROMISES = {
     "windows": "a call over any window of the ledger is exact and fresh",
     "key lists": "so is one with a list of keys",
     "labels": "a tally by a reference table is fresh, and has no row without the label that came before it",
+    "one version": "all plans of a statement read one version of each partition",
     "swap": "a call or a restore sees one generation of a replaced table whole, and no outdated one",
     "large answer": "an answer that is stored in pieces is whole, and of one run",
     "expiry": "no row expires by a retention that has been replaced",
