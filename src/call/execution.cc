@@ -223,7 +223,7 @@ void Execution::run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> 
   parts_.guests.submit(scope_.flow, {}, place, [this, dear, work = std::move(work), ran = std::move(ran)]() mutable {
     Loop& loop = env_.loop;
     const Instant start = loop.now();
-    Handled handled = work(dear ? allowance() : allowance().cut_to(Scheduler::kLongTask));
+    Handled handled = has_ended_ ? Handled() : work(dear ? allowance() : allowance().cut_to(Scheduler::kLongTask));
     handled.took = loop.now() - start;
     loop.post([work = std::move(work), handled = std::move(handled), ran = std::move(ran)]() mutable {
       ran(std::move(work), std::move(handled));
@@ -232,7 +232,9 @@ void Execution::run_guest(Scheduler::Place place, Fn<Handled(const Allowance&)> 
 }
 
 Allowance Execution::allowance() const {
-  return {scope_.budget, std::max(setup_.deadline - env_.loop.now(), Duration{})};
+  return {.budget = scope_.budget,
+          .time_left = std::max(setup_.deadline - env_.loop.now(), Duration{}),
+          .withdrawn = &has_ended_};
 }
 
 Result<Execution::Next> Execution::bind(const CallScope& scope, Result<abi::Decision> decided) const {
@@ -441,7 +443,7 @@ void Execution::merge(Fn<Result<Combiner::Step>()> compute, Done<Combiner::Step>
   auto work = [this, stage = plan_.stage, round = plan_.round, input = abi::Reduction{plan_.state},
                compute = std::move(compute), merged = std::move(merged)]() mutable {
     Loop& loop = env_.loop;
-    Result<Combiner::Step> step = compute();
+    Result<Combiner::Step> step = has_ended_ ? std::unexpected(cancelled_call()) : compute();
     std::optional<Handled> reduced;
     auto* const finished = step ? std::get_if<Combiner::Finished>(&*step) : nullptr;
     if (finished != nullptr && (!round || finished->partial.size() <= kMostQuickGroupsBytes)) {
@@ -654,6 +656,7 @@ void Execution::on_deadline() {
 void Execution::finish(Result<StoredResult> result) {
   const auto self = shared_from_this();
   env_.loop.cancel_timer(deadline_timer_);
+  has_ended_ = true;
   if (result) {
     outcome_.replayed = result->id != setup_.id;
     outcome_.id = result->id;

@@ -141,6 +141,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Env& env_;
   Setup setup_;
   Fn<void(CallOutcome, Unstored)> done_;  // Null once the call has ended.
+  std::atomic<bool> has_ended_ = false;   // The same for workers.
   CallScope scope_;
   CallScope query_scope_;  // For workers: it has no version or program, which the loop changes between stages.
   std::optional<abi::Response> unkept_;  // What the caller gets in the place of the published response.

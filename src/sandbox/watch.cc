@@ -174,6 +174,10 @@ struct SignalHandlers {
 
 Duration Watch::thread_cpu() { return Duration(read_clock_us(CLOCK_THREAD_CPUTIME_ID)); }
 
+Duration Watch::steady_time() {
+  return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+}
+
 Result<> Watch::prepare_thread() {
   if (this_thread.timer >= 0) return {};
   static const bool installed = SignalHandlers::install();
@@ -190,9 +194,7 @@ Watch::Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Dur
       control_(instance.control()),
       stack_floor_(instance.stack_floor()),
       cpu_limit_us_(cpu_limit.count()),
-      deadline_us_((std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()) +
-                    std::min<Duration>(time_left, 24h))
-                       .count()),
+      deadline_us_((steady_time() + std::min<Duration>(time_left, 24h)).count()),
       withdrawn_(withdrawn) {
   TH_CHECK(this_thread.timer >= 0 && this_thread.watch == nullptr);
   std::atomic_signal_fence(std::memory_order_seq_cst);

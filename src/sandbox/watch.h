@@ -28,6 +28,8 @@ class Watch {
 
   // All that this thread has used.
   static Duration thread_cpu();
+  // The clock that ends an invocation at its deadline.
+  static Duration steady_time();
 
   Watch(const ThModule& module, Instance& instance, Duration cpu_limit, Duration time_left,
         const std::atomic<bool>* withdrawn);

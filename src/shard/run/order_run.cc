@@ -161,7 +161,7 @@ class OrderRun::Slice final : RowSource {
       ChunkBuffer buffer(setup_.job.inputs[input]);
       while (TH_TRY(feed.next_chunk(input, buffer.bytes())) != 0) {
         now_ = run_.env_.loop.now();
-        if (now_ >= setup_.deadline)
+        if (now_ >= setup_.deadline || setup_.is_withdrawn())
           return fail(Code::deadline, "slow_partitions", "the deadline passed while reading");
       }
     }

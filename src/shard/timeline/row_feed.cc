@@ -15,7 +15,8 @@ Result<std::uint64_t> RowFeed::run(std::span<const Source> sources, EmitSink& si
   rows_ = 0;
   const Job& job = setup_.job;
   // It may get rows that have been deleted, whose lines nobody should see.
-  TH_TRY(setup_.program->run_shaped(job.stage, job.args, *this, sink, {job.budget, time_left, /*logs=*/false}));
+  const Allowance allowance{job.budget, time_left, /*logs=*/false, setup_.withdrawn.get()};
+  TH_TRY(setup_.program->run_shaped(job.stage, job.args, *this, sink, allowance));
   TH_ENSURE(unopened_.empty() && scan_ == nullptr, "a `row` function has had all its rows");
   return rows_;
 }
