@@ -4,7 +4,7 @@
 
 **Found by:** the fixer of travelling quotients.
 
-**How it showed:** With values near 1.8e18 and a divisor that is not constant, `percentile_disc` loses digits, and `ORDER BY max(a / b) DESC LIMIT 1` takes a tie.
+**How it showed:** With values near 1.8e18 and a divisor that is not constant, `percentile_disc` of a table's rows loses digits, and `ORDER BY max(a / b) DESC LIMIT 1` takes a tie.
 
 **Cause:** Hosts bucket and rank numbers of 64 bits. A sum of such quotients is one of floats too, as its exact denominator has no bound.
 

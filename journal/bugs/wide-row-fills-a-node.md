@@ -8,7 +8,7 @@
 
 **Cause:** The size of an answer was checked after each row, and columns that share a value were counted once.
 
-**Fix:** JSON is checked before each string and after each element. For PostgreSQL's clients, a row's strings are counted before it is written.
+**Fix:** JSON is checked before each string and after each element. For PostgreSQL's clients, a row's strings are counted before it is written. So are the key of a recursion's row, and the rows that a join sends to the hosts.
 
 **Test:** `test_long_lists_stay_within_the_memory`.
 

@@ -44,6 +44,8 @@ def test_long_lists_stay_within_the_memory(start_cluster: StartCluster) -> None:
     many = f"(select array_agg(a.stars) as stars from {table} a, {table} b, {table} c) y"
     assert rows(cluster, f"select stars[3], stars[2:3] from {many}") == [[1, [1, 1]]]
     assert reason(cluster, ONE_WIDE_ROW) == "partial_bytes"
+    again = f"with recursive r as ({ONE_WIDE_ROW} union select * from r) select count(*) from r"
+    assert reason(cluster, again) == "memory"
     with session(cluster) as wire:
         wire.exchange(query(ONE_WIDE_ROW))
         assert "the answer exceeds" in str(wire.last_error)

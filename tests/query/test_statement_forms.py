@@ -21,10 +21,14 @@ def values(cluster: Cluster, sql: str) -> list[object]:
 
 @pytest.mark.parametrize(
     "rest",
-    ["where exists (select 1 from (values (0)) v (cap) where id > cap)", "join (values (0)) v (cap) on id > cap"],
+    [
+        "from payments where exists (select 1 from (values (0), (1)) v (cap) where id > cap)",
+        "from payments join (values (0), (1)) v (cap) on id > cap and (id > 9) = (cap = 1)",
+        ", count(*) over () > 0 as any from payments",
+    ],
 )
 def test_a_limit_without_an_order_gives_the_latest_rows(shop: Cluster, rest: str) -> None:
-    assert values(shop, f"select id from payments {rest} limit 2") == [2**63 - 1, 3]
+    assert [row["id"] for row in ask(shop, f"select id {rest} limit 2").ok()["rows"]] == [2**63 - 1, 3]
 
 
 def test_the_spaces_of_unicode_are_spaces(shop: Cluster) -> None:
@@ -38,7 +42,9 @@ def test_a_decimal_parameter_with_an_exponent_is_exact(shop: Cluster) -> None:
     with psycopg.connect(shop.pg_url(), user="admin", password=shop.token, autocommit=True) as connection:
         given = [Decimal("1E-8"), Decimal("9.22337203685477580E+18")]
         rows = connection.execute("select id * %t from payments where id > %t", given).fetchall()
+        listed = connection.execute("select count(*) from payments where id = any(%t)", [given]).fetchall()
     assert rows == [(Decimal(2**63 - 1).scaleb(-8),)]
+    assert listed == [(0,)]
 
 
 @pytest.mark.xfail(strict=True, reason="hosts rank groups by the float of an extreme of quotients")
@@ -47,7 +53,7 @@ def test_the_first_groups_by_an_extreme_of_quotients_are_in_its_exact_order(shop
     assert values(shop, f"select id from payments where id < 9 group by id order by {by} desc limit 1") == [5]
 
 
-@pytest.mark.xfail(strict=True, reason="a percentile of quotients is taken of their floats")
+@pytest.mark.xfail(strict=True, reason="hosts search for a percentile of quotients by their floats")
 def test_a_percentile_of_quotients_is_exact(shop: Cluster) -> None:
     value = "percentile_disc(1) within group (order by (1800000000000000000 + id) / sign(id))"
     assert values(shop, f"select {value}::bigint from payments where id < 9") == [1800000000000000005]

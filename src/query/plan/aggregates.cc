@@ -243,7 +243,9 @@ class AggregateBinder {
   }
 
   Result<TermId> picked(Pick::Rule rule, Share fraction) {
-    const TermId value = terms_.type(value_).is_float() ? TH_TRY(terms_.only_float(value_)) : value_;
+    const Type type = terms_.type(value_);
+    const bool takes_float = type.is_float() && (rows_.are_narrowed() || !terms_.is_packed(type));
+    const TermId value = takes_float ? TH_TRY(terms_.only_float(value_)) : value_;
     return aggregate(
         {.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, fraction.over, fraction.under}});
   }

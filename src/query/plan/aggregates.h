@@ -27,6 +27,8 @@ class AggregatedRows {
   virtual bool may_be_none() const = 0;
   // Whether they are groups that have this key, and so not what it is made of.
   virtual bool have_key(TermId id) const = 0;
+  // Whether hosts search for their percentiles, which takes values of 64 bits. See narrowing.h.
+  virtual bool are_narrowed() const { return false; }
   // `result` lacks only its number.
   virtual Result<TermId> add(Aggregate aggregate, Term result) = 0;
 };

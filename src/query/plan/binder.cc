@@ -121,7 +121,9 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   // A LIMIT without an order gives the latest rows of the first table, however they are joined.
   Result<> take_latest_rows() {
-    if (block_.limit == UINT64_MAX || !block_.sorts.empty() || block_.is_grouped || block_.has_windows) return {};
+    if (block_.limit == UINT64_MAX || !block_.sorts.empty() || block_.is_grouped || !select_.distinct_on.empty() ||
+        block_.distinct || has_part(select_, shows_order_in_window))
+      return {};
     const auto first = std::ranges::find_if(
         block_.sources, [](const Source& source) { return source.is_stored() || !source.branches.empty(); });
     if (first == block_.sources.end() || !first->is_stored() || first->is_left) return {};
@@ -506,6 +508,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   std::span<const TermId> keys() const override { return block_.keys; }
   bool is_part_of_key(TermId id) const override { return parts_of_keys_.contains(id); }
   bool have_key(TermId /*id*/) const override { return false; }
+  bool are_narrowed() const override { return block_.sources.size() == 1 && block_.sources[0].is_stored(); }
   bool may_be_none() const override { return block_.keys.empty() || block_.certain; }
 
   Result<TermId> add(Aggregate aggregate, Term result) override {

@@ -19,7 +19,8 @@ Result<Clock> Clocks::of(const Syntax& value, Bind bind) const {
   if (context_.terms.has_zone())
     return context_.terms.type(TH_TRY(bind(value))).kind == Kind::time ? Clock::instant : Clock::local;
   if (value.kind == Form::cast) return of_type(value.name);
-  if (value.kind == Form::column) return of_term(TH_TRY(bind(value)));
+  const bool is_column = value.is_keyword && !context_.terms.constant_at(TH_TRY(bind(value)));
+  if (value.kind == Form::column || is_column) return of_term(TH_TRY(bind(value)));
   if (value.kind == Form::function) return of_function(value, bind);
   if (value.kind != Form::sign || value.args.size() != 2) return Clock::unknown;
   // The other operand is an interval.

@@ -192,7 +192,8 @@ std::map<TermId, Search> searches_of(Context& context, const Block& block) {
   for (std::size_t at = 0; at < block.aggregates.size(); ++at) {
     const Aggregate& aggregate = block.aggregates[at].aggregate;
     const Type type = context.terms.type(aggregate.term);
-    if (aggregate.fold == Fold::percentile && type.kind != Kind::text && !context.is_split(aggregate.term))
+    if (aggregate.fold == Fold::percentile && type.kind != Kind::text && type.kind != Kind::quotient &&
+        !context.is_split(aggregate.term))
       searches.try_emplace(aggregate.term, aggregate.term, type).first->second.add(at, aggregate.pick);
   }
   return searches;

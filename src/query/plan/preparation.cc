@@ -36,7 +36,15 @@ std::vector<const Node*> spine_of(const Tree& tree) {
   return nodes;
 }
 
-Result<RowPlan::Joined> join_step(Context& context, const Node& join, const Node* second_leaf) {
+std::unexpected<Error> too_large_to_send(const std::string& table) {
+  return fail(
+      Code::budget, "plan_bytes",
+      "both sides of a join of {} are too large to send, so it would need a shuffle of rows, which is not supported",
+      table);
+}
+
+Result<RowPlan::Joined> join_step(Context& context, const std::string& table, const Node& join,
+                                  const Node* second_leaf) {
   RowPlan::Joined step{std::get<JoinPlan>(join.plan)};
   const std::vector<const Node*> right = spine_of(join.inputs[1]);
   if (right[0] == second_leaf) {
@@ -48,7 +56,8 @@ Result<RowPlan::Joined> join_step(Context& context, const Node& join, const Node
     return step;
   }
   const Relation* const rows = context.surroundings.rows_of(join.inputs[1]);
-  step.sent = rows != nullptr ? TH_TRY(to_sent(*rows)) : SentRows();
+  step.sent = rows != nullptr ? TH_TRY(to_sent(*rows, kMostSentBytes)) : SentRows();
+  if (!step.sent) return too_large_to_send(table);
   return step;
 }
 
@@ -84,14 +93,10 @@ Result<std::vector<TermId>> plan_preparation(Context& context, const Scan& scan,
   for (const Node* const node : spine_of(flow.tree)) {
     if (const auto* const plan = std::get_if<ComputePlan>(&node->plan)) by_partition.steps.emplace_back(*plan);
     if (const auto* const plan = std::get_if<WindowPlan>(&node->plan)) by_partition.steps.emplace_back(*plan);
-    if (node->inputs.size() == 2) by_partition.steps.emplace_back(TH_TRY(join_step(context, *node, second_leaf)));
+    if (node->inputs.size() == 2)
+      by_partition.steps.emplace_back(TH_TRY(join_step(context, stage.rows.table, *node, second_leaf)));
   }
-  if (encode(by_partition.steps).size() > kMostSentBytes) {
-    return fail(
-        Code::budget, "plan_bytes",
-        "both sides of a join of {} are too large to send, so it would need a shuffle of rows, which is not supported",
-        stage.rows.table);
-  }
+  if (encode(by_partition.steps).size() > kMostSentBytes) return too_large_to_send(stage.rows.table);
   return inputs;
 }
 

@@ -173,7 +173,7 @@ Result<TermId> Terms::call(Function function, std::vector<TermId> args, std::str
   if (rest.type.kind != Kind::local_time) rest.type = type_of_letter(letters.back()).value_or(rest.type);
   rest.args = std::move(args);
   rest.low = {std::to_underlying(function)};
-  TH_TRY(check_expression(rest));
+  TH_TRY(check_expression(rest, level_));
   return add(std::move(rest));
 }
 
@@ -408,7 +408,8 @@ Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
   std::vector<Constant> others;
   for (Constant& written : items) {
     Constant item = TH_TRY(read(std::move(written), subject));
-    const bool has_place = item.value && has_place_for(subject, item.type, has_zone());
+    const bool is_span = (subject.kind == Kind::interval || subject.kind == Kind::time_of_day) && item.type == subject;
+    const bool has_place = item.value && (is_span ? item.months == 0 : has_place_for(subject, item.type, has_zone()));
     const auto [low, high] = has_place ? place_of(item, subject) : std::pair(kUnbounded, kUnbounded);
     if (item.value && subject.kind == Kind::text && item.type == subject) {
       list.texts.push_back(std::move(item.text));

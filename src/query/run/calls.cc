@@ -40,8 +40,8 @@ constexpr std::array<std::string_view, std::to_underlying(unpack_quotient) + 1> 
     // Of quotients.
     "ns", "sn"};
 
-// Bounds the time that one byte of a string takes.
-constexpr int kMostExpressionSteps = 1000;
+// Bounds the time that one byte of a string takes. \p{L} alone has over a thousand.
+constexpr int most_expression_steps(Level level) { return level >= kPinningLevel ? 10'000 : 1000; }
 constexpr std::size_t kMostCopiedBytes = 4 * abi::kMaxStringBytes;
 
 bool has_expression(Function function) { return function >= matches && function <= regexp_replace; }
@@ -210,11 +210,11 @@ bool is_sound_call(const Term& term, std::span<const Type> args) {
   return !has_expression(function) || (term.texts.size() == 2 && check_expression(term));
 }
 
-Result<> check_expression(const Term& term) {
+Result<> check_expression(const Term& term, Level level) {
   if (!has_expression(static_cast<Function>(term.low.low))) return {};
   const auto expression = compile(term.texts[0]);
   std::string fault = expression->error();
-  if (expression->ok() && expression->ProgramSize() > kMostExpressionSteps) fault = "it is too long";
+  if (expression->ok() && expression->ProgramSize() > most_expression_steps(level)) fault = "it is too long";
   if (term.texts[0].contains("\\C")) fault = "\\C would split a character";
   if (fault.empty() && expression->CheckRewriteString(term.texts[1], &fault)) return {};
   return bad_sql("the regular expression {} cannot be used: {}", quoted_text(term.texts[0]), quoted_text(fault));

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/level.h"
 #include "query/run/zones.h"
 
 namespace re2 {
@@ -113,8 +114,8 @@ inline bool is_call(const Term& term, Function function) {
 
 // Whether a Call can take the term, which may come from a peer.
 bool is_sound_call(const Term& term, std::span<const Type> args);
-// Names what is wrong with the regular expression of a call, if it has one.
-Result<> check_expression(const Term& term);
+// Names what is wrong with the regular expression of a call, if it has one, for hosts of that level.
+Result<> check_expression(const Term& term, Level level = kPinningLevel);
 
 class StructuredCall;
 

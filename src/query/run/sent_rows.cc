@@ -6,11 +6,12 @@ namespace th::query {
 namespace {
 
 Result<SentRows::Column> to_sent(const Values& values, Row rows) {
+  TH_TRY(check_values(values));
   SentRows::Column column{values.type};
   absl::flat_hash_map<std::string_view, std::int64_t> codes;
   for (Row row = 0; row < rows; ++row) {
     auto cell = static_cast<std::int64_t>(values.cells[row]);
-    if (cell != values.cells[row] || (values.flags[row] & kOverflow) != 0) return overflow();
+    if (cell != values.cells[row]) return overflow();
     if (values.flags[row] != 0) {
       column.nulls.push_back(row);
     } else if (values.type.kind == Kind::text) {
@@ -26,9 +27,14 @@ Result<SentRows::Column> to_sent(const Values& values, Row rows) {
 
 }  // namespace
 
-Result<SentRows> to_sent(const Relation& relation) {
+Result<std::optional<SentRows>> to_sent(const Relation& relation, std::uint64_t most_bytes) {
   SentRows sent{relation.rows};
-  for (const auto& column : relation.columns) sent.columns.push_back(TH_TRY(to_sent(*column, relation.rows)));
+  for (std::uint64_t size_bytes = 0; const auto& column : relation.columns) {
+    size_bytes += relation.rows;
+    for (const std::string& text : sent.columns.emplace_back(TH_TRY(to_sent(*column, relation.rows))).texts)
+      size_bytes += text.size();
+    if (size_bytes > most_bytes) return std::nullopt;
+  }
   return sent;
 }
 

@@ -43,7 +43,13 @@ class SeenRows {
     std::string key;
     for (Row row = 0; row < rows.rows; ++row) {
       key.clear();
-      for (const auto& column : rows.columns) append_cell(key, *column, row);
+      const std::uint64_t held_bytes = work.held_bytes();
+      for (const auto& column : rows.columns) {
+        // Its columns may all have one long list.
+        if (column->texts && column->flags[row] == 0) TH_TRY(work.hold(2 * column->text_at(row).size()));
+        append_cell(key, *column, row);
+      }
+      work.hold_only(held_bytes);
       TH_TRY(work.spend(rows.columns.size() + key.size() / 16));
       if (const std::uint32_t known = keys_.size(); keys_.insert(key) < known) continue;
       TH_TRY(work.hold(2 * key.size() + kBytesOfAKey));

@@ -329,6 +329,10 @@ Result<Lifted::Given> Lifted::find_given(std::string_view& rest) {
     *number_given = {false, without_exponent(number_given->text)};
     given.cast = "";
   }
+  auto* const list = std::get_if<std::vector<Literal>>(&given.value);
+  if (list != nullptr && type == find_pg_type(oid::kNumeric)->array) {
+    for (Literal& item : *list) item.text = without_exponent(item.text);
+  }
   return given;
 }
 
