@@ -67,6 +67,9 @@ struct WriteRows {
   // Schema::names_version, by which the rows were read. After a later one, they may be in the wrong columns.
   Since<3, std::uint64_t> names_version;
   Since<4, ErasedRows> erased;
+  // The version of the table by which they were read, unless that is known to have been current when the request came.
+  // If a column has been changed since, the write is refused with kColumnsNewer.
+  Since<4, std::uint64_t> unconfirmed_version;
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -86,6 +89,7 @@ struct UpdateRows {
   Since<3, bool> counts_ties;
   Since<3, bool> fills;  // It sets only the columns that are null in the stored row, and never its version.
   Since<3, std::uint64_t> names_version;
+  Since<4, std::uint64_t> unconfirmed_version;
 };
 
 struct DeleteRows {
@@ -102,6 +106,7 @@ struct DeleteRows {
   Since<3, std::uint64_t> catalog_version;
   Since<3, std::uint64_t> names_version;
   Since<4, bool> of_mirror;  // DeletedVersions then remembers it for ever, with or without versions.
+  Since<4, std::uint64_t> unconfirmed_version;
 };
 
 // An empty list of values of the partition column.
@@ -130,6 +135,7 @@ struct ApplyChanges {
   // Otherwise, the commit at which the whole batch ends. A partition that has nothing later serves reads again.
   Since<3, std::optional<FeedPosition>> whole_through;
   Since<4, ErasedRows> erased;
+  Since<4, std::uint64_t> unconfirmed_version;  // As in WriteRows.
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }
@@ -139,8 +145,9 @@ struct ApplyChanges {
 // the first note under that id.
 struct ClaimKey {
   WriteId write;
-  TableId table;  // It must exist.
-  Bytes note;     // An empty one is not kept, and so only asks for an earlier one.
+  TableId table;                                // It must exist.
+  Bytes note;                                   // An empty one is not kept, and so only asks for an earlier one.
+  Since<4, std::uint64_t> unconfirmed_version;  // As in WriteRows, for a note that would be the first.
 };
 
 // Took or ended a deletion's hold on a file's first row. See old_claims.h.
@@ -230,6 +237,7 @@ struct RaiseTableFloor {
 
 inline constexpr const char* kTableClosing = "table_closing";  // The reason of that refusal.
 inline constexpr const char* kNamesMoved = "names_moved";      // See WriteRows::names_version.
+inline constexpr const char* kColumnsNewer = "columns_newer";  // See WriteRows::unconfirmed_version.
 
 // Drops the rows whose order column is below `before`, unless the table has been altered since that was worked out.
 struct ExpireRows {

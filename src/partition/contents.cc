@@ -63,6 +63,12 @@ Result<> check_names(const rows::Table& table, std::uint32_t known_columns, std:
   return {};
 }
 
+// An empty field is a null once its column allows that, and a dropped column takes no value.
+Result<> check_reading(const rows::Table& table, std::uint64_t unconfirmed_version) {
+  if (unconfirmed_version == 0 || unconfirmed_version >= table.shape().last_change) return {};
+  return fail(Code::unavailable, kColumnsNewer, "a column of the table has just been changed");
+}
+
 // Says that the table has had a stage. No node serves from a catalog that is nearly as old as this note gets.
 WriteId id_of_staging(TableId table) { return id_of_note("staged", table, 0); }
 constexpr Duration kStagingRetention = std::chrono::days(1);
@@ -230,6 +236,8 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
   if (TH_TRY(is_below_floor(contents, write))) return below_floor();
   if (const Result<> named = check_names(table->rows, write.known_columns, *write.names_version); !named)
     return encode(Outcome(std::unexpected(named.error())));
+  if (const Result<> read = check_reading(table->rows, *write.unconfirmed_version); !read)
+    return encode(Outcome(std::unexpected(read.error())));
   const std::int64_t place = contents.restored.place_of(index);
   const Outcome outcome = TH_TRY(change_once(contents, *table, write, place));
   Bytes encoded = encode(outcome);
@@ -246,6 +254,9 @@ Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex inde
   if (!contents.tables.contains(claim.table)) return no_table_for_rows(contents, claim.table);
   if (auto earlier = TH_TRY(contents.writes.recall(claim.write)))
     return earlier->empty() ? encode(Result<Bytes>()) : *std::move(earlier);  // A reserved id has no note.
+  if (const Result<> read = check_reading(contents.tables.all().at(claim.table).rows, *claim.unconfirmed_version);
+      !read)
+    return encode(Outcome(std::unexpected(read.error())));
   Bytes encoded = encode(Result<Bytes>(claim.note));
   if (encoded.size() > kMaxCellBytes)
     return encode(Outcome(fail(Code::too_large, "wide_key", "a key's note is too long")));
@@ -303,6 +314,8 @@ Result<Bytes> take_changes(Contents& contents, const ApplyChanges& changes, LogI
   if (TH_TRY(is_below_floor(contents, changes))) return below_floor();
   if (const Result<> current = check_version_by(table->rows, *changes.version_by); !current)
     return encode(Outcome(std::unexpected(current.error())));
+  if (const Result<> read = check_reading(table->rows, *changes.unconfirmed_version); !read)
+    return encode(Outcome(std::unexpected(read.error())));
   if (*changes.asks_for_writers) {
     Result<> sole = check_no_other_writers(*table);
     if (sole && has_lost_watch(*table, changes))

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/limits.h"
 
 namespace th {
 namespace {
@@ -35,32 +36,66 @@ Version version_in(const Value& cell) {
   return number != nullptr ? Version(*number) : std::nullopt;
 }
 
-// It is stored, and so fixed for ever. The ids keep tables apart, and the versions of different columns.
-template <class CellAt>
-Result<KeyHash> hash_of(const rows::Shape& shape, Scope scope, CellAt cell_at) {
-  Bytes bytes;
-  abi::Writer writer(bytes);
-  writer.put((scope.first_generation ? scope.first_generation : shape.table).value);
-  writer.put(shape.schema.version_by.value);
-  for (const std::uint32_t position : shape.primary_key) {
-    const Value cell = TH_TRY(Result<Value>(cell_at(position)));
-    if (const auto* text = std::get_if<std::string_view>(&cell)) {
-      writer.put(*text);
-    } else {
-      writer.put(std::get<std::int64_t>(cell));
-    }
-  }
-  if (scope.truncation != 0) writer.put(scope.truncation);
-  KeyHash hash;
-  std::memcpy(hash.data(), sha256(bytes).data(), sizeof hash);
-  return hash;
+// Brings a number as near to the wanted scale as it can come without changing its value.
+void rescale(std::int64_t& units, std::uint8_t& scale, std::uint8_t wanted) {
+  for (; scale > wanted && units % 10 == 0; --scale) units /= 10;
+  for (std::int64_t more = 0; scale < wanted && !__builtin_mul_overflow(units, 10, &more); ++scale) units = more;
 }
 
+// The hash is stored, and so fixed for ever. The ids keep tables apart, and the versions of different columns.
+class KeyHasher {
+ public:
+  KeyHasher(const rows::Shape& shape, Scope scope) : shape_(shape), scope_(scope) {
+    for (const auto [id, scale] : hashed_key(shape.schema)) parts_.push_back({*shape.position_of(id), scale});
+  }
+
+  template <class CellAt>
+  Result<KeyHash> operator()(CellAt cell_at) {
+    bytes_.clear();
+    abi::Writer writer(bytes_);
+    writer.put((scope_.first_generation ? scope_.first_generation : shape_.table).value);
+    writer.put(shape_.schema.version_by.value);
+    Bytes scales;
+    bool is_rescaled = true;
+    for (const auto [position, wanted] : parts_) {
+      const Value cell = TH_TRY(Result<Value>(cell_at(position)));
+      if (const auto* text = std::get_if<std::string_view>(&cell)) {
+        writer.put(*text);
+        continue;
+      }
+      std::int64_t units = std::get<std::int64_t>(cell);
+      std::uint8_t scale = shape_.schema.columns[position].scale;
+      rescale(units, scale, wanted);
+      writer.put(units);
+      scales += static_cast<char>(scale);
+      is_rescaled = is_rescaled && scale == wanted;
+    }
+    if (scope_.truncation != 0) writer.put(scope_.truncation);
+    if (shape_.schema.heritage->era != 0) writer.put(shape_.schema.heritage->era);
+    if (!is_rescaled) writer.put(std::string_view(scales));
+    KeyHash hash;
+    std::memcpy(hash.data(), sha256(bytes_).data(), sizeof hash);
+    return hash;
+  }
+
+ private:
+  struct Part {
+    std::uint32_t position = 0;
+    std::uint8_t scale = 0;
+  };
+
+  const rows::Shape& shape_;
+  const Scope scope_;
+  std::vector<Part> parts_;
+  Bytes bytes_;
+};
+
 Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, Scope scope, const RowBatch& batch) {
+  KeyHasher hash_of(shape, scope);
   std::vector<Versioned> rows;
   for (std::uint32_t index = 0; index < batch.rows(); ++index) {
     const std::span<const Value> row = batch.row(index);
-    const KeyHash hash = TH_TRY(hash_of(shape, scope, [&](std::uint32_t position) { return row[position]; }));
+    const KeyHash hash = TH_TRY(hash_of([&](std::uint32_t position) { return row[position]; }));
     rows.push_back({hash, shape.version ? version_in(row[*shape.version]) : Version()});
   }
   return rows;
@@ -86,22 +121,88 @@ Result<std::vector<Found>> find_versions(rows::Table& table, const RowBatch& bat
 }
 
 Result<std::vector<Found>> find_deletes(rows::Table& versions, std::span<const Versioned> rows) {
+  if (versions.version().live_rows() == 0) return {};
   RowBatch keys{.columns = kPositions};
   for (const Versioned& row : rows) keys.cells.insert(keys.cells.end(), {row.hash[0], row.hash[1], Value(), Value()});
   return find_versions(versions, keys, kVersion);
 }
 
-// Of several with one hash, the last is stored.
-Result<> remember(rows::Table& versions, std::span<Versioned> deleted, std::int64_t until_us) {
-  for (const Found& earlier : TH_TRY(find_deletes(versions, deleted)))
+// Gives each the greater of its version and that of an earlier delete, and returns where those are.
+Result<std::vector<rows::Place>> outbid_earlier(rows::Table& versions, std::span<Versioned> deleted) {
+  std::vector<rows::Place> places;
+  for (const Found& earlier : TH_TRY(find_deletes(versions, deleted))) {
     deleted[earlier.index].version = std::max(deleted[earlier.index].version, earlier.version);
-  RowBatchBuilder builder(versions.shape().schema);
-  for (const auto& [hash, version] : deleted)
-    builder.append(std::array<Value, kPositions>{hash[0], hash[1], until_us, version ? Value(*version) : Value()});
-  const Bytes bytes = std::move(builder).finish();
-  std::ignore = TH_TRY(versions.write(TH_TRY(versions.open_rows(bytes)), OnConflict::replace));
+    places.push_back(earlier.place);
+  }
+  return places;
+}
+
+Result<> remember(rows::Table& versions, std::span<Versioned> deleted, std::int64_t until_us) {
+  std::ranges::sort(deleted);  // So each key's greatest version comes last, and is stored.
+  while (!deleted.empty()) {
+    const std::span<Versioned> some = deleted.first(std::min(deleted.size(), kRowsAtOnce));
+    deleted = deleted.subspan(some.size());
+    std::ignore = TH_TRY(outbid_earlier(versions, some));
+    RowBatchBuilder builder(versions.shape().schema);
+    for (const auto& [hash, version] : some)
+      builder.append(std::array<Value, kPositions>{hash[0], hash[1], until_us, version ? Value(*version) : Value()});
+    const Bytes bytes = std::move(builder).finish();
+    std::ignore = TH_TRY(versions.write(TH_TRY(versions.open_rows(bytes)), OnConflict::replace));
+  }
   return {};
 }
+
+// Remembers any number of versions whose keys all differ. Its blocks join the table only at the end, so that no key is
+// sought in them.
+class BulkDeletion {
+ public:
+  BulkDeletion(rows::Table& versions, std::int64_t until_us)
+      : versions_(versions), limits_(versions.home()->env.limits), until_us_(until_us) {}
+
+  Result<> add(const Versioned& deleted) {
+    pending_.push_back(deleted);
+    return pending_.size() < std::min(limits_.block_rows, rows::kMaxBlockRows) ? Result<>() : make_block();
+  }
+
+  // Returns whether it has added a block.
+  Result<bool> finish() && {
+    TH_TRY(remember(versions_, pending_, until_us_));
+    if (!blocks_.empty()) versions_.seal();
+    for (const auto& block : blocks_) versions_.add_block(block, nullptr);
+    return !blocks_.empty();
+  }
+
+ private:
+  Result<> make_block() {
+    std::ranges::sort(pending_, {}, [](const Versioned& one) { return one.hash[0]; });
+    versions_.kill(TH_TRY(outbid_earlier(versions_, pending_)));
+    std::array<rows::ColumnValues, kPositions> columns;
+    for (const auto& [hash, version] : pending_) {
+      columns[kHashHigh].numbers.push_back(hash[0]);
+      columns[kHashLow].numbers.push_back(hash[1]);
+      columns[kUntil].numbers.push_back(until_us_);
+      columns[kVersion].numbers.push_back(version.value_or(0));
+      columns[kVersion].nulls.push_back(version ? 0 : 1);
+    }
+    if (std::ranges::count(columns[kVersion].nulls, 1) == 0) columns[kVersion].nulls.clear();
+    rows::BlockWriter writer(versions_.shape(), static_cast<std::uint32_t>(pending_.size()));
+    for (const rows::ColumnValues& column : columns) writer.add(column);
+    pending_.clear();
+    const auto& block = blocks_.emplace_back(std::make_shared<const rows::Block>(
+        versions_.home(), versions_.version().layout->shape, std::move(writer).finish()));
+    // A delete is the way to free a full disk, so it goes on without one for as long as it can.
+    const Result<> spilled = block->spill();
+    if (!spilled) held_bytes_ += block->summary().size_bytes;
+    return held_bytes_ <= limits_.new_rows_bytes ? Result<>() : spilled;
+  }
+
+  rows::Table& versions_;
+  const Limits& limits_;
+  const std::int64_t until_us_;
+  std::vector<Versioned> pending_;
+  std::vector<std::shared_ptr<const rows::Block>> blocks_;
+  std::uint64_t held_bytes_ = 0;
+};
 
 }  // namespace
 
@@ -121,15 +222,7 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
   const rows::Shape& shape = table.shape();
   WriteOutcome outcome;
   std::vector<Versioned> deleted;
-
-  std::vector<rows::Place> places = TH_TRY(table.find_keys(partition_keys));
-  rows::RowReader reader(table.version());
-  for (const rows::Place place : places) {
-    const KeyHash hash =
-        TH_TRY(hash_of(shape, scope, [&](std::uint32_t position) { return reader.cell(place, position); }));
-    deleted.push_back({hash, TH_TRY(version_at(reader, place, shape.version))});
-  }
-
+  std::vector<rows::Place> places;
   const auto add_named = [&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     const std::vector<Versioned> named = TH_TRY(versions_of(shape, scope, slice));
     std::ranges::copy_if(named, std::back_inserter(deleted), [](const auto& row) { return row.version.has_value(); });
@@ -145,14 +238,21 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
     return {};
   };
   TH_TRY(primary_keys.for_each_slice(add_named));
-
-  std::ranges::sort(deleted);  // So each key's greatest version comes last.
-  for (std::span<Versioned> rest = deleted; !rest.empty();) {
-    const std::span<Versioned> some = rest.first(std::min(rest.size(), kRowsAtOnce));
-    TH_TRY(remember(versions_, some, until_us));
-    rest = rest.subspan(some.size());
-  }
+  TH_TRY(remember(versions_, deleted, until_us));
   outcome.deleted = table.kill(std::move(places));
+
+  KeyHasher hash_of(shape, scope);
+  BulkDeletion bulk(versions_, until_us);
+  const auto add_leaving = [&](std::span<const rows::Place> leaving) -> Result<> {
+    rows::RowReader reader(table.version());
+    for (const rows::Place place : leaving) {
+      const KeyHash hash = TH_TRY(hash_of([&](std::uint32_t position) { return reader.cell(place, position); }));
+      TH_TRY(bulk.add({hash, TH_TRY(version_at(reader, place, shape.version))}));
+    }
+    return {};
+  };
+  outcome.deleted += TH_TRY(table.erase_keys(partition_keys, add_leaving));
+  has_bulk_ = TH_TRY(std::move(bulk).finish()) || has_bulk_;
   return outcome;
 }
 

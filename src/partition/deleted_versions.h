@@ -10,7 +10,8 @@ namespace th {
 //
 // They are the rows of one table of the partition's own: a hash of the primary key, the version, and the time on the
 // clock of WriteMemory until which they last. So they lie in blocks, and replicas forget them at the same entry.
-// The hash covers a Scope, so a version outlasts a swap of its table, but no truncation.
+// The hash covers a Scope, so a version outlasts a swap of its table, but no truncation. It also covers the
+// schema's Heritage, which says whether the version outlasts a new schema.
 //
 // A mirror without versions keeps its clients' deletes here too, with a null for the version. See ErasedRows.
 class DeletedVersions {
@@ -26,7 +27,8 @@ class DeletedVersions {
   explicit DeletedVersions(rows::Table versions) : versions_(std::move(versions)) {}
 
   // As Table::erase(). A row of `primary_keys` that has a version spares a stored row with a greater one, and counts as
-  // stale. Without one, the stored row's version is kept.
+  // stale. Without one, the stored row's version is kept. A partition key may have more rows than memory holds, so
+  // their versions go to the disk block by block.
   Result<WriteOutcome> erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
                              const EncodedRows& primary_keys, std::int64_t until_us);
   // Those of a write's rows that are no newer than a delete of their key. Where no versions decide, `erased` does, and
@@ -35,11 +37,14 @@ class DeletedVersions {
                                 ErasedRows erased = ErasedRows::unknown, bool by_version = true);
   Result<> expire(std::int64_t clock_us);
 
+  // Whether it has added whole blocks since the last call. They wait for a checkpoint.
+  bool take_bulk() { return std::exchange(has_bulk_, false); }
   bool empty() const { return versions_.version().live_rows() == 0; }
   auto& table(this auto& self) { return self.versions_; }
 
  private:
   rows::Table versions_;
+  bool has_bulk_ = false;
 };
 
 }  // namespace th

@@ -65,6 +65,59 @@ TEST_F(Deletes, AVersionOutlastsARestartAndItsTimeAndThenGoes) {
   EXPECT_EQ(write(3).inserted, 1);
 }
 
+// One key has many blocks of rows, among those of another.
+class LargeKey : public Deletes {
+ protected:
+  static constexpr std::int64_t kRows = 40'000;
+
+  void SetUp() override {
+    world.limits().block_rows = 1024;
+    Deletes::SetUp();
+    ASSERT_EQ(erase(std::int64_t{9}), WriteOutcome());
+    ASSERT_EQ(OnePartition::write(kTable, schema, rows_of(7, 3))->inserted, kRows);
+    ASSERT_EQ(OnePartition::write(kTable, schema, rows_of(8, 3))->inserted, kRows);
+    while (replica->partition().compact(rows::Effort::tidy) > 0) continue;
+    boot();
+  }
+
+  static Rows rows_of(std::int64_t account, std::int64_t version) {
+    Rows rows;
+    for (std::int64_t row = 0; row < kRows; ++row) rows.push_back({account, std::to_string(row), version});
+    return rows;
+  }
+
+  Result<Result<WriteOutcome>> erase_key() {
+    return replica->try_apply(
+        DeleteRows{.table = kTable, .partition_keys = std::vector<std::int64_t>{7}, .keep_us = kForEver});
+  }
+
+  void expect_it_gone_at(std::int64_t version) {
+    EXPECT_EQ(read(kTable, schema).size(), kRows);
+    EXPECT_EQ(OnePartition::write(kTable, schema, rows_of(7, version)), WriteOutcome{.stale = kRows});
+    EXPECT_EQ(write(9).stale, 1);
+  }
+};
+
+TEST_F(LargeKey, ItsVersionsDoNotStayInMemory) {
+  for (const std::int64_t version : {3, 4}) {
+    EXPECT_EQ(erase_key().value(), WriteOutcome{.deleted = kRows});
+    EXPECT_LT(replica->partition().unsaved_bytes(), kRows * 4);
+    EXPECT_TRUE(replica->host().wants_checkpoint);
+    expect_it_gone_at(version);
+    boot();
+    expect_it_gone_at(version);
+    EXPECT_EQ(OnePartition::write(kTable, schema, rows_of(7, version + 1)), WriteOutcome{.inserted = kRows});
+    boot();
+  }
+}
+
+TEST_F(LargeKey, ItsVersionsAreMergedBeforeACheckpoint) {
+  ASSERT_EQ(erase_key().value(), WriteOutcome{.deleted = kRows});
+  while (replica->partition().compact(rows::Effort::purge) > 0) continue;
+  boot();
+  expect_it_gone_at(3);
+}
+
 TEST_F(Deletes, AnEntryOfAnEarlierReleaseKeepsItsOutcome) {
   ASSERT_EQ(write(3).inserted, 1);
   ASSERT_EQ(erase({}, 0s).deleted, 1);

@@ -109,7 +109,10 @@ class Saver {
       const rows::Block& block = *segment.block;
       BlockRecord record{block.file_name(), block.summary()};
       if (record.file_name.empty()) {
-        if (!written_.contains(&block)) written_[&block] = TH_TRY(create("block", *block.image()));
+        if (!written_.contains(&block)) {
+          const std::shared_ptr<const Bytes> image = TH_TRY(block.unsaved_image());
+          written_[&block] = TH_TRY(create("block", *image));
+        }
         record.file_name = written_.at(&block);
       }
       if (segment.dead) record.dead_stretches = segment.dead->stretches();

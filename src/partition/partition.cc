@@ -173,6 +173,7 @@ Result<std::vector<Bytes>> Partition::apply(std::span<const Command> commands) {
       contents_->for_each_touched_table([this](rows::Table& table) { catch_up(table); });
       // A new hold keeps blocks in memory until they are saved, and one that has ended frees files.
       frees_room = frees_room || std::holds_alternative<DropTable>(decoded) || contents_->holds.size() != holds;
+      frees_room = contents_->deleted.take_bulk() || frees_room;
     }
     applied_ = command.index;
     written_bytes += command.bytes.size();

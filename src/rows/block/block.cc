@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/contains.h"
+#include "base/hash.h"
 #include "env/disk_faults.h"
 #include "rows/block/block_cache.h"
 #include "rows/block/block_reader.h"
@@ -211,6 +212,29 @@ std::shared_ptr<const Bytes> Block::image() const {
   return image_;
 }
 
+// The replica removes every name that its checkpoint lacks, at any time.
+Result<> Block::spill() const {
+  FileSystem& disk = home_->env.disk;
+  const std::string path = fmt::format("{}/{:016x}.spill", home_->folder, summary_.sum);
+  TH_TRY(disk.make_folder(home_->folder));
+  std::shared_ptr<File> file = TH_TRY(disk.open(path, FileSystem::Mode::create));
+  TH_TRY(disk.remove(path));
+  TH_TRY(file->write(0, *image()));
+  const std::lock_guard lock(mutex_);
+  kept_open_ = std::move(file);
+  image_ = nullptr;
+  return {};
+}
+
+Result<std::shared_ptr<const Bytes>> Block::unsaved_image() const {
+  const Source source = TH_TRY(open());
+  if (source.image) return source.image;
+  Bytes bytes(summary_.size_bytes, '\0');
+  TH_TRY(source.file->read(0, bytes));
+  if (checksum(bytes) != summary_.sum) return fail(Code::corrupt, "checksum", "a spilled block is damaged");
+  return std::make_shared<const Bytes>(std::move(bytes));
+}
+
 std::string Block::file_name() const {
   const std::lock_guard lock(mutex_);
   return file_name_;
@@ -218,16 +242,19 @@ std::string Block::file_name() const {
 
 void Block::moved_to_file(std::string name) const {
   std::shared_ptr<const Bytes> freed_after_unlock;
+  std::shared_ptr<File> closed_after_unlock;
   const std::lock_guard lock(mutex_);
   file_name_ = std::move(name);
-  if (!retired_) freed_after_unlock.swap(image_);
+  if (retired_) return;
+  freed_after_unlock.swap(image_);
+  closed_after_unlock.swap(kept_open_);
 }
 
 void Block::retire(bool keep_readable) const {
   file_.set(nullptr);
   std::unique_lock lock(mutex_);
   retired_ = true;
-  if (image_ || !keep_readable) return;
+  if (image_ || kept_open_ || !keep_readable) return;
   const std::string path = home_->folder + "/" + file_name_;
   lock.unlock();
   auto file = home_->env.disk.open(path, FileSystem::Mode::read);

@@ -102,7 +102,11 @@ class Block : public std::enable_shared_from_this<Block> {
 
   // Null once it is in a file.
   std::shared_ptr<const Bytes> image() const;
-  // Empty until then.
+  // Moves the image to a file without a name, which goes with the process. Before anyone else has the block.
+  Result<> spill() const;
+  // The image, also of a block that was spilled. Until moved_to_file().
+  Result<std::shared_ptr<const Bytes>> unsaved_image() const;
+  // Empty until a checkpoint has it.
   std::string file_name() const;
   void moved_to_file(std::string name) const;
   // The table no longer lists the block, so its file may be deleted. Unless it is kept open, reads through older
@@ -141,7 +145,7 @@ class Block : public std::enable_shared_from_this<Block> {
   mutable std::shared_ptr<const Bytes> image_;
   mutable std::string file_name_;
   mutable OpenFile file_;
-  mutable std::shared_ptr<File> kept_open_;  // Once it is retired.
+  mutable std::shared_ptr<File> kept_open_;  // While it is spilled, and once it is retired.
   mutable std::atomic<std::uint32_t> key_misses_ = 0;
   mutable std::atomic<std::uint32_t> filter_misses_ = 0;
   mutable std::atomic<std::uint32_t> read_cuts_ = 0;

@@ -72,6 +72,7 @@ Schema present_columns(Schema schema) {
   std::erase_if(schema.columns, [](const Column& column) { return column.is_hole(); });
   for (Column& column : schema.columns) column.past = {};
   schema.names_version = schema.first_version = {};
+  schema.heritage = {};
   return schema;
 }
 

@@ -67,6 +67,8 @@ Result<> validate_keys(const Schema& schema) {
     const Column* column = TH_TRY(key_column(schema, id, "primary_key"));
     if (!seen.insert(id).second) return bad_schema("primary_key names '{}' twice", column->name);
   }
+  if (!std::ranges::is_permutation(hashed_key(schema), schema.primary_key, {}, &Heritage::KeyPart::id))
+    return bad_schema("the key of its deleted versions is not its primary_key");
   if (!seen.contains(schema.partition_by)) {
     return bad_schema("primary_key must include the partition column '{}'", partition->name);
   }
@@ -138,6 +140,15 @@ Result<> validate(const Schema& schema) {
   TH_TRY(validate_version(schema));
   TH_TRY(validate_indexes(schema));
   return validate_order(schema);
+}
+
+std::vector<Heritage::KeyPart> hashed_key(const Schema& schema) {
+  std::vector<Heritage::KeyPart> key = schema.heritage->key;
+  if (!key.empty()) return key;
+  for (const Column& column : schema.columns) {
+    if (contains(schema.primary_key, column.id)) key.push_back({column.id, column.scale});
+  }
+  return key;
 }
 
 std::string type_name(ColumnType type) {

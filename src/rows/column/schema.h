@@ -48,6 +48,22 @@ struct Column {
   bool operator==(const Column&) const = default;
 };
 
+// What a new schema takes over from the one that it replaces, beside the past of its columns.
+struct Heritage {
+  struct KeyPart {
+    ColumnId id;
+    std::uint8_t scale = 0;
+    bool operator==(const KeyPart&) const = default;
+  };
+
+  // The versions of deleted rows are kept under a hash of these two. The first changes when a new schema cannot keep
+  // them. The second is the primary key, in the order and with the scales that it had then. See hashed_key().
+  std::uint64_t era = 0;
+  std::vector<KeyPart> key;
+  ColumnId last_id;  // No new column gets an id up to this.
+  bool operator==(const Heritage&) const = default;
+};
+
 struct Schema {
   std::vector<Column> columns;  // A later version may append nullable ones.
   ColumnId partition_by;
@@ -60,6 +76,7 @@ struct Schema {
   // a replacement with a new schema made.
   Since<3, std::uint64_t> names_version;
   Since<3, std::uint64_t> first_version;
+  Since<4, Heritage> heritage;
 
   const Column* find(std::string_view name) const;
   const Column* find(ColumnId id) const;
@@ -68,6 +85,9 @@ struct Schema {
 
 // Code::bad_request, naming the cause, unless the schema is one that the store takes.
 Result<> validate(const Schema& schema);
+
+// Heritage::key, or without one the columns of the primary key as they are, by position.
+std::vector<Heritage::KeyPart> hashed_key(const Schema& schema);
 
 // As a schema spells it, without the digits of a decimal.
 std::string type_name(ColumnType type);

@@ -42,7 +42,7 @@ Result<std::vector<SegmentRows>> find_in_key_file(const Layout& layout, const Ke
   return found;
 }
 
-KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys) {
+KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys, std::size_t enough) {
   const Layout& layout = *version.layout;
   KeyPlaces result{.searched = std::vector<bool>(layout.segments.size())};
   if (!version.keys) return result;
@@ -54,12 +54,14 @@ KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys) {
   if (auto* texts = std::get_if<std::vector<std::string>>(&keys)) std::ranges::sort(*texts);
   std::vector<std::int64_t> tokens;
   sorted_tokens(keys, tokens);
-  for (const KeyCover::Entry& entry : cover->entries) {
+  for (std::size_t rows = 0; const KeyCover::Entry& entry : cover->entries) {
+    if (rows >= enough) break;
     auto found = find_in_key_file(layout, entry, keys, tokens, Range::all());
     if (!found) {
       files.give_up(entry.file, found.error());
       continue;
     }
+    for (const SegmentRows& block : *found) rows += block.rows.size();
     std::ranges::move(*found, std::back_inserter(result.found));
     for (const KeyedPart& part : entry.parts) result.searched[part.segment] = true;
   }

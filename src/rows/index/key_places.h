@@ -44,7 +44,8 @@ struct KeyPlaces {
   std::vector<bool> searched;      // By segment.
 };
 
-// The live rows of some partition keys, in any order, as far as the table's key files tell.
-KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys);
+// The live rows of some partition keys, in any order, as far as the table's key files tell. Once it has `enough` of
+// them, it searches no further file.
+KeyPlaces find_in_key_files(const TableVersion& version, abi::Values keys, std::size_t enough);
 
 }  // namespace th::rows

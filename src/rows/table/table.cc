@@ -45,25 +45,20 @@ void select(Predicate& predicate, const ColumnView& column, std::uint32_t segmen
   for (const std::uint32_t row : select_rows(rows, dead, keep)) places.push_back({segment, row});
 }
 
-// The live rows, of the memory table and of the blocks that `wanted` accepts, whose column passes. It leaves the cache
-// alone, since it may read the whole table.
-template <class Wanted>
-Result<std::vector<Place>> select_all(const TableVersion& version, std::uint32_t position, Predicate predicate,
-                                      Wanted wanted) {
+// The same for a block or the memory table. It leaves the cache alone, since the whole table may be read so.
+Result<> select_in(const TableVersion& version, std::uint32_t at, Predicate& predicate, std::vector<Place>& places) {
   const Shape& shape = *version.layout->shape;
-  std::vector<Place> places;
-  for (std::uint32_t at = 0; at < version.layout->segments.size(); ++at) {
-    const Segment& segment = version.layout->segments[at];
-    if (!wanted(segment)) continue;
-    const OwnedColumn column(TH_TRY(segment.block->read_column(position, shape.type(position))),
-                             shape.dictionaries[position].get());
-    select(predicate, column.view(), at, segment.rows, segment.dead, places);
+  const std::uint32_t position = predicate.position();
+  if (at == Place::kMemory) {
+    if (version.memory)
+      select(predicate, version.memory->column(position), at, version.memory_rows, version.memory_dead, places);
+    return {};
   }
-  if (version.memory) {
-    select(predicate, version.memory->column(position), Place::kMemory, version.memory_rows, version.memory_dead,
-           places);
-  }
-  return places;
+  const Segment& segment = version.layout->segments[at];
+  const OwnedColumn column(TH_TRY(segment.block->read_column(position, shape.type(position))),
+                           shape.dictionaries[position].get());
+  select(predicate, column.view(), at, segment.rows, segment.dead, places);
+  return {};
 }
 
 // The merged blocks, without the rows that were deleted from their sources meanwhile. `now` are those sources.
@@ -180,43 +175,62 @@ void Table::append(std::span<const Value> row, std::uint64_t hash, std::uint32_t
     seal();
 }
 
-Result<std::vector<Place>> Table::find_keys(const abi::Values& partition_keys) const {
-  if (unused_ || std::visit([](const auto& keys) { return keys.empty(); }, partition_keys)) return {};
-  const Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
-  const KeyPlaces filed = find_in_key_files(state_->version, partition_keys);
-  const auto unfiled = [&](const Segment& one) {
-    return !filed.searched[&one - state_->version.layout->segments.data()];
+// From the last block to the first, since one that loses all its rows leaves the list.
+Result<std::uint64_t> Table::erase_keys(const abi::Values& partition_keys,
+                                        absl::FunctionRef<Result<>(std::span<const Place>)> leaving) {
+  if (unused_ || std::visit([](const auto& keys) { return keys.empty(); }, partition_keys)) return 0;
+  const std::size_t slice_rows = home_->env.limits.block_rows;
+  Predicate listed(shape(), shape().partition, abi::Compare::in, partition_keys);
+  KeyPlaces filed = find_in_key_files(state_->version, partition_keys, kMaxBlockRows);
+  std::uint64_t erased = 0;
+  std::vector<Place> places;
+  const auto erase_slice = [&]() -> Result<> {
+    if (places.empty()) return {};
+    std::ranges::stable_sort(places, {}, &Place::segment);
+    TH_TRY(leaving(places));
+    // The journal would hold a list of all of them.
+    if (erased > 0) state_->version.position = state_->version.journal->add({});
+    erased += erased > 0 ? mark_dead(std::exchange(places, {})) : kill(std::exchange(places, {}));
+    return {};
   };
-  std::vector<Place> places = TH_TRY(select_all(state_->version, shape().partition, listed, unfiled));
-  const std::ptrdiff_t middle = std::ssize(places);
-  for (const auto& [segment, rows] : filed.found) {
-    for (const std::uint32_t row : rows) places.push_back({segment, row});
+  TH_TRY(select_in(state_->version, Place::kMemory, listed, places));
+  for (auto at = static_cast<std::uint32_t>(filed.searched.size()); at-- > 0;) {
+    if (places.size() >= slice_rows) TH_TRY(erase_slice());
+    if (!filed.searched[at]) TH_TRY(select_in(state_->version, at, listed, places));
+    for (; !filed.found.empty() && filed.found.back().segment == at; filed.found.pop_back()) {
+      for (const std::uint32_t row : filed.found.back().rows) places.push_back({at, row});
+    }
   }
-  std::ranges::inplace_merge(places, places.begin() + middle);
-  return places;
+  TH_TRY(erase_slice());
+  return erased;
 }
 
 Result<std::uint64_t> Table::erase(const abi::Values& partition_keys, const EncodedRows& primary_keys) {
   if (unused_) return 0;
-  std::vector<Place> places = TH_TRY(find_keys(partition_keys));
+  std::vector<Place> places;
   TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     for (const Match& match : TH_TRY(find_rows(state_->version, state_->locators, slice))) {
       if (match.stored) places.push_back(*match.stored);
     }
     return {};
   }));
-  return kill(std::move(places));
+  const std::uint64_t named = kill(std::move(places));
+  return named + TH_TRY(erase_keys(partition_keys, [](std::span<const Place> /*leaving*/) { return Result<>(); }));
 }
 
 Result<std::uint64_t> Table::expire(std::int64_t before) {
   const auto order = shape().order;
   if (!order || unused_) return 0;
-  const Predicate old(shape(), *order, abi::Compare::lt, std::vector{before});
-  const auto straddles = [&](const Segment& segment) {
-    return segment.order.min < before && before <= segment.order.max;
-  };
+  Predicate old(shape(), *order, abi::Compare::lt, std::vector{before});
   const std::uint64_t rows_before = state_->version.live_rows();
-  mark_dead(TH_TRY(select_all(state_->version, *order, old, straddles)));
+  std::vector<Place> places;
+  TH_TRY(select_in(state_->version, Place::kMemory, old, places));
+  for (auto at = static_cast<std::uint32_t>(state_->version.layout->segments.size()); at-- > 0;) {
+    if (places.size() >= home_->env.limits.block_rows) mark_dead(std::exchange(places, {}));
+    const Range orders = state_->version.layout->segments[at].order;
+    if (orders.min < before && before <= orders.max) TH_TRY(select_in(state_->version, at, old, places));
+  }
+  mark_dead(std::move(places));
   std::vector<Segment> kept;
   for (const Segment& segment : state_->version.layout->segments) {
     if (segment.order.max >= before) {
@@ -287,11 +301,14 @@ void Table::reshape(std::shared_ptr<const Shape> shape) {
 }
 
 void Table::add_block(BlockImage image, DeadRows dead) {
+  add_block(std::make_shared<const Block>(home_, version().layout->shape, std::move(image)), std::move(dead));
+}
+
+void Table::add_block(std::shared_ptr<const Block> block, DeadRows dead) {
   use();
-  state_->version.position = state_->version.journal->add({.orders = image.summary.order});
+  state_->version.position = state_->version.journal->add({.orders = block->summary().order});
   std::vector<Segment> segments = state_->version.layout->segments;
-  segments.push_back(
-      {std::make_shared<const Block>(home_, state_->version.layout->shape, std::move(image)), std::move(dead)});
+  segments.push_back({std::move(block), std::move(dead)});
   set_segments(std::move(segments));
 }
 

@@ -13,12 +13,13 @@ namespace th::rows {
 // table is *unused*: it has no state of its own, and shares one version with all others of its shape. To those who
 // follow its journal, the first row looks like a restore.
 //
-// Errors are local faults, and leave the table as it was.
+// Errors are local faults. They leave the table as it was, but for those of a delete.
 class Table {
  public:
   Table(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::vector<Segment> segments = {});
 
   const TableVersion& version() const { return state_ ? state_->version : *unused_; }
+  const std::shared_ptr<const BlockHome>& home() const { return home_; }
   const Shape& shape() const { return *version().layout->shape; }
   // The shared version, or null once the table is used.
   const std::shared_ptr<const TableVersion>& unused() const { return unused_; }
@@ -41,8 +42,10 @@ class Table {
   // `primary_keys` has no null in a column of the key.
   Result<std::uint64_t> erase(const abi::Values& partition_keys, const EncodedRows& primary_keys);
   Result<std::uint64_t> expire(std::int64_t before);
-  // The live rows of these partition keys, in the order of their places.
-  Result<std::vector<Place>> find_keys(const abi::Values& partition_keys) const;
+  // Deletes the rows of these partition keys about a block at a time, so its memory does not grow with their number.
+  // `leaving` sees each slice first, in the order of its places. After an error, the earlier slices are gone.
+  Result<std::uint64_t> erase_keys(const abi::Values& partition_keys,
+                                   absl::FunctionRef<Result<>(std::span<const Place>)> leaving);
   // Deletes live rows, which may be listed more than once, and returns their number.
   std::uint64_t kill(std::vector<Place> places);
   // The new schema extends() the old.
@@ -50,6 +53,7 @@ class Table {
 
   // Adds a block whose live rows all have new primary keys.
   void add_block(BlockImage image, DeadRows dead);
+  void add_block(std::shared_ptr<const Block> block, DeadRows dead);
   // Turns the memory table into a block.
   void seal();
   // Swaps the merged blocks for their sources, unless one of them has gone. Rows deleted meanwhile stay deleted.
