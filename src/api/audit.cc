@@ -1,6 +1,7 @@
 #include "api/audit.h"
 
 #include "api/json.h"
+#include "base/contains.h"
 #include "base/log.h"
 
 namespace th {
@@ -30,7 +31,7 @@ std::string outcome_of(const HttpResponse& response) {
   std::string text = std::to_string(response.status);
   if (response.body.size() > kLoggedBodyBytes) return text;
   const Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-  for (const char* name : {"reason", "id", "version", "artifact"}) {
+  for (const char* name : {"reason", "id", "version", "artifact", "stage"}) {
     if (body.contains(name))
       text += fmt::format(" {}={}", name, body[name].is_string() ? body[name].get<std::string>() : body[name].dump());
   }
@@ -40,8 +41,11 @@ std::string outcome_of(const HttpResponse& response) {
 }  // namespace
 
 bool is_audited(const Endpoint& endpoint) {
+  // The changes that need neither right. A stage's renewals would only bury them.
+  constexpr std::array kOthers{erase_call, begin_stage, swap_stage,  abandon_stage,
+                               set_mirror, end_mirror,  reopen_table};
   return endpoint.method != "GET" && (endpoint.need == Need::admin || endpoint.need == Need::deploy ||
-                                      endpoint.need == Need::formation_token || endpoint.handler == erase_call);
+                                      endpoint.need == Need::formation_token || contains(kOthers, endpoint.handler));
 }
 
 void audit_refusal(const HttpRequest& request, std::string_view principal, const HttpResponse& refusal) {

@@ -36,7 +36,7 @@ std::optional<Prospect> prospect_of(const Catalog& catalog, const BeginStage& be
   const std::optional<Schema>& wanted = *begin.schema;
   if (now == nullptr || !wanted) return std::nullopt;
   Prospect next{begin.name, *now, /*is_replaced=*/true};
-  next.table.schema = schema_of_stage(*now, *wanted);
+  next.table.schema = schema_of_stage(*now, *wanted, catalog.level);
   return next;
 }
 
@@ -76,6 +76,11 @@ class ColumnChange : public std::enable_shared_from_this<ColumnChange> {
     std::optional<Prospect> next = is_repeat ? std::nullopt : find_prospect(*catalog_, change_);
     if (!next) return commit();
     next_ = *std::move(next);
+    // Before level 4, it could misplace deleted versions, and give a service's names to other columns.
+    if (next_.is_replaced && (table().schema.version_by || catalog_->ever_deployed)) {
+      if (const Result<> level = check_staging_level(catalog_->level, kPinningLevel); !level)
+        return refuse(level.error());
+    }
     const std::uint64_t mark = readers_mark(*catalog_, next_.name);
     std::visit(
         [mark]<class Change>(Change& asked) {

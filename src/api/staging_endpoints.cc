@@ -2,6 +2,7 @@
 
 #include "api/column_changes.h"
 #include "api/json.h"
+#include "catalog/columns.h"
 #include "catalog/staging.h"
 #include "cluster/routing/ask_all.h"
 #include "ingest/formats/schema_json.h"
@@ -35,9 +36,12 @@ Result<TableId> meant_stage(const Exchange& exchange) {
   return fail(Code::bad_request, "bad_id", "a stage's id is the number that its beginning gave");
 }
 
+std::unexpected<Error> needs_admin() {
+  return fail(Code::forbidden, "no_right", "only an admin can give a table a new schema");
+}
+
 // The only option. Empty if it is absent.
-Result<std::string> source_in(const Exchange& exchange, const std::string& option) {
-  auto options = TH_TRY(exchange.options());
+Result<std::string> source_in(std::map<std::string, std::string> options, const std::string& option) {
   std::string source = options[option];
   if (options.size() == 1 && source.size() <= kLongestSourceBytes) return source;
   return fail(Code::bad_request, "bad_option", "the only option is {}, of up to {} bytes", option, kLongestSourceBytes);
@@ -45,7 +49,7 @@ Result<std::string> source_in(const Exchange& exchange, const std::string& optio
 
 Result<> change_mirror(ApiParts& parts, Exchange& exchange, bool ends) {
   const TableId table = TH_TRY(meant_table(exchange));
-  std::string source = TH_TRY(source_in(exchange, "source"));
+  std::string source = TH_TRY(source_in(TH_TRY(exchange.options()), "source"));
   if (source.empty()) return fail(Code::bad_request, "bad_option", "name the mirror's source with ?source=");
   return change_catalog(parts, exchange, SetMirror{exchange.parameters[0], table, std::move(source), ends});
 }
@@ -55,18 +59,26 @@ Result<> change_mirror(ApiParts& parts, Exchange& exchange, bool ends) {
 Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
   BeginStage begin{exchange.parameters[0], TH_TRY(meant_table(exchange))};
   begin.version = TH_TRY(number_in(exchange, "tallyhost-table-version"));
-  begin.mirror = TH_TRY(source_in(exchange, "mirror"));
+  auto options = TH_TRY(exchange.options());
+  if (const auto flag = options.extract("forget_deleted")) {
+    if (flag.mapped() != "true") return fail(Code::bad_request, "bad_option", "forget_deleted takes only true");
+    TH_TRY(check_staging_level(exchange.caller.catalog->level, kPinningLevel));
+    begin.forgets_deleted.set(kPinningLevel, true);
+  }
+  begin.mirror = TH_TRY(source_in(std::move(options), "mirror"));
   if (!exchange.request.body.empty()) {
-    if (!exchange.caller.principal->rights.admin)
-      return fail(Code::forbidden, "no_right", "only an admin can give a table a new schema");
+    if (!exchange.caller.principal->rights.admin) return needs_admin();
     begin.schema.set(kColumnsLevel, TH_TRY(parse_schema(exchange.request.body)));
   }
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
   begin.holder = origin.key ? checksum(encode(origin.key->id)) : parts.env.loop.random();
   const auto render = [&parts, name = begin.name, holder = begin.holder](const Unheard& /*the fence covers them*/) {
-    const StagedTable* stage = parts.cluster.catalog()->stage_of(name);
+    const Catalog& catalog = *parts.cluster.catalog();
+    const StagedTable* stage = catalog.stage_of(name);
     if (stage == nullptr || stage->holder != holder) return problem(stage_gone(name).error());
-    return json_response({{"stage", stage->table.id.value}, {"lease_ms", parts.env.limits.stage_lease / 1ms}});
+    return json_response({{"stage", stage->table.id.value},
+                          {"lease_ms", parts.env.limits.stage_lease / 1ms},
+                          {"forgets_deleted", forgets_deleted(catalog.tables.at(name).schema, stage->table.schema)}});
   };
   begin_checked_stage(parts, std::move(begin), std::move(origin), exchange.answer<Unheard>(render));
   return {};
@@ -100,8 +112,14 @@ Result<> prepare_stage(ApiParts& parts, Exchange& exchange) {
   return {};
 }
 
+// If this node's copy lacks a stage with a new schema, the catalog misses the mark, and asks for a retry.
 Result<> swap_stage(ApiParts& parts, Exchange& exchange) {
-  return change_columns(parts, exchange, SwapStage{exchange.parameters[0], TH_TRY(meant_stage(exchange))});
+  const SwapStage swap{exchange.parameters[0], TH_TRY(meant_stage(exchange))};
+  const StagedTable* stage = parts.cluster.catalog()->stage_of(swap.name);
+  if (stage != nullptr && stage->table.id == swap.stage && stage->table.version != stage->replaces_version &&
+      !exchange.caller.principal->rights.admin)
+    return needs_admin();
+  return change_columns(parts, exchange, swap);
 }
 
 Result<> abandon_stage(ApiParts& parts, Exchange& exchange) {

@@ -1,7 +1,5 @@
 #include "call/bound_plan.h"
 
-#include <fmt/ranges.h>
-
 #include <algorithm>
 #include <array>
 #include <utility>
@@ -107,19 +105,6 @@ Result<> check_filters(const abi::Manifest& manifest, const std::string& table, 
   return {};
 }
 
-// The table may have been dropped and made differently since the deploy.
-Result<> check_order(const CallScope& scope, const std::string& table, const Schema& schema) {
-  const auto tables = scope.catalog->former_orders->find(VersionMark::of(*scope.version));
-  if (tables == scope.catalog->former_orders->end() || !tables->second.contains(table)) return {};
-  const RowOrder& former = tables->second.at(table);
-  const RowOrder now = row_order(schema);
-  if (std::ranges::mismatch(former, now).in1 == former.end()) return {};
-  return fail(Code::failed, "bad_plan",
-              "a key's rows were ordered by ({}) at the service's deploy, and the table has since been made with the "
-              "order ({}); deploy the service again if that suits it",
-              fmt::join(former, ", "), fmt::join(now, ", "));
-}
-
 Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, const std::vector<abi::Filter>& filters) {
   if (std::ranges::find(scope.version->tables, input.table) == scope.version->tables.end()) {
     return fail(Code::failed, "bad_plan", "the service was not granted the table {}", input.table);
@@ -133,7 +118,7 @@ Result<ScanSpec> bind_input(const CallScope& scope, const abi::Input& input, con
   auto spec = [&]() -> Result<ScanSpec> {
     TH_TRY(check_filters(scope.program->manifest(), input.table, schema, filters));
     ScanSpec bound = TH_TRY(bind_scan(table->second.id, schema, input, filters));
-    if (input.grouped) TH_TRY(check_order(scope, input.table, schema));
+    if (input.grouped) TH_TRY(check_former_order(*scope.catalog, *scope.version, input.table, schema));
     bound.known_change.set(kColumnsLevel, last_change(scope.catalog->coming_table(input.table).schema));
     return bound;
   }();

@@ -6,7 +6,6 @@
 #include <array>
 
 #include "catalog/columns.h"
-#include "deploy/manifest_check.h"
 #include "rows/column/scan_spec.h"
 
 namespace th {
@@ -47,19 +46,6 @@ Result<> check_declarations(const abi::Manifest& manifest, const abi::Plan& plan
   return {};
 }
 
-// For a service that does not say which column its keys are of.
-Result<> check_unchanged(const Catalog& catalog, const Digest& artifact, const std::string& table, const Column& key) {
-  const auto tables = catalog.former_keys.find(artifact);
-  if (tables == catalog.former_keys.end() || !tables->second.contains(table)) return {};
-  const Column& former = tables->second.at(table);
-  if (former.name == key.name && deploy::key_type(former) == deploy::key_type(key)) return {};
-  return bad_keys(
-      "table {}: the service's keys are of '{}' as it was at the deploy, and the table has since been made with "
-      "another "
-      "partition column or type; declare the PartitionColumn, and build the service again",
-      table, former.name);
-}
-
 // Two tables that each call their key `id` mostly number different things. A service of an earlier SDK is not held to
 // that, since it would lose right answers.
 bool is_own_id(const abi::Manifest& manifest, const Column& key) {
@@ -69,7 +55,7 @@ bool is_own_id(const abi::Manifest& manifest, const Column& key) {
 
 Result<> check_type(const abi::Plan& plan, const std::string& table, const Column& key) {
   const bool strings = std::holds_alternative<std::vector<std::string>>(*plan.keys);
-  if (strings == (key.type == ColumnType::string) && (!plan.key_type || *plan.key_type == deploy::key_type(key))) {
+  if (strings == (key.type == ColumnType::string) && (!plan.key_type || *plan.key_type == key_type(key))) {
     return {};
   }
   return bad_keys("the plan's keys are not of the type of {}.{}", table, key.name);
@@ -97,7 +83,8 @@ Result<> check_keys(const abi::Manifest& manifest, const ServiceVersion& version
     }
     TH_TRY(check_type(plan, input.table, key));
     if (std::ranges::count(manifest.partition_columns, input.table, &abi::KeyColumn::table) == 0) {
-      TH_TRY(check_unchanged(catalog, version.artifact, input.table, key));
+      if (const Result<> same = check_former_key(catalog, version, input.table, schema); !same)
+        return bad_keys("table {}: {}", input.table, same.error().detail);
     }
     if (input.looked_up) continue;
     // The groups of a `key` function say that their columns hold the same keys.
@@ -111,7 +98,7 @@ Result<> check_keys(const abi::Manifest& manifest, const ServiceVersion& version
     // A guest that gives no type cannot name columns either, so other names alone prove nothing against it.
     const Column& other = key_of(schema_of(*first, scratch[1]));
     const bool named_alike = other.name == key.name && (first->table == input.table || !is_own_id(manifest, key));
-    if (deploy::key_type(other) != deploy::key_type(key) || (plan.key_type && !named_alike)) {
+    if (key_type(other) != key_type(key) || (plan.key_type && !named_alike)) {
       return bad_keys(
           "the plan's keys would select by both {}.{} and {}.{}. If those hold the same keys, name both columns after "
           "the list in keys(); otherwise select with in() on one of them",

@@ -102,6 +102,8 @@ struct TableJob {
 struct TableMoment {
   TableId first_generation;
   std::uint64_t version = 0;
+  // Of the columns that it had then, those that a new schema has left out. No later column answers to these names.
+  Since<4, std::vector<std::string>> lost_names;
 
   bool operator==(const TableMoment&) const = default;
 };

@@ -116,6 +116,7 @@ struct BeginStage {
   std::string mirror;         // What the swap makes it a mirror of. Refused if it is the mirror of another source.
   std::uint64_t holder = 0;   // A repeat with the same opens no other.
   Since<3, std::optional<Schema>> schema;  // Or else the table's.
+  Since<4, bool> forgets_deleted;  // Otherwise it is refused if another partition_by alone would lose those versions.
 };
 struct RenewStage {
   std::string name;

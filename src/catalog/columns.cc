@@ -1,6 +1,9 @@
 #include "catalog/columns.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "base/contains.h"
@@ -26,7 +29,9 @@ Result<Column*> column_named(Schema& schema, const std::string& table, const std
               fate_of(schema, name));
 }
 
-ColumnId next_id(const Schema& schema) { return std::ranges::max(schema.columns, {}, &Column::id).id.next(); }
+ColumnId last_id(const Schema& schema) {
+  return std::max(std::ranges::max(schema.columns, {}, &Column::id).id, schema.heritage->last_id);
+}
 
 void remember(Column& column, std::uint64_t version) {
   std::vector<FormerColumn> past = *column.past;
@@ -133,15 +138,40 @@ std::uint64_t mark_of_tables(const std::vector<std::string>& tables, Find find) 
   return mark;
 }
 
-// A service that names no column for its keys means the one that partitioned the table when it was deployed.
-void note_former_key(Catalog& catalog, const std::string& table, const Schema& schema) {
+const Column& key_column(const Schema& schema) { return *schema.find(schema.partition_by); }
+
+// The hashed_key() of `now` in the columns of a new schema, if its deleted versions mean the same under that.
+std::optional<std::vector<Heritage::KeyPart>> inherited_key(const Schema& now, const Schema& next) {
+  if (!now.version_by || next.version_by != now.version_by || next.primary_key.size() != now.primary_key.size())
+    return std::nullopt;
+  const auto is_number = [](const Column& column) {
+    return contains(std::array{ColumnType::int32, ColumnType::int64, ColumnType::decimal}, column.type);
+  };
+  std::vector<Heritage::KeyPart> key = hashed_key(now);
+  for (Heritage::KeyPart& part : key) {
+    const Column& old = *now.find(part.id);
+    const Column* const heir = next.find(old.name);
+    if (heir == nullptr || !contains(next.primary_key, heir->id)) return std::nullopt;
+    if (heir->type != old.type && !(is_number(*heir) && is_number(old))) return std::nullopt;
+    part.id = heir->id;
+  }
+  return key;
+}
+
+template <class Visit>
+void for_each_reader(Catalog& catalog, const std::string& table, Visit visit) {
+  for (auto& [name, service] : catalog.services) {
+    for (ServiceVersion& version : service.versions) {
+      if (contains(version.tables, table)) visit(version);
+    }
+  }
+}
+
+// Forgets what is noted for versions that are no longer listed.
+void keep_former_keys(Catalog& catalog) {
   decltype(catalog.former_keys) listed;
   for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) {
-      listed.insert(catalog.former_keys.extract(version.artifact));
-      if (std::ranges::count(version.tables, table) == 0) continue;
-      listed[version.artifact].emplace(table, *schema.find(schema.partition_by));
-    }
+    for (const ServiceVersion& version : service.versions) listed.insert(catalog.former_keys.extract(version.artifact));
   }
   catalog.former_keys = std::move(listed);
 }
@@ -154,15 +184,11 @@ void keep_orders_of_listed_versions(Catalog& catalog, decltype(Catalog::former_o
   catalog.former_orders.set(catalog.level, std::move(listed));
 }
 
-// A service cannot say in which order it needs a key's rows, so it means the one that the table had at its deploy.
-void note_former_order(Catalog& catalog, const std::string& table, const Schema& schema) {
-  auto orders = *catalog.former_orders;
-  for (const auto& [name, service] : catalog.services) {
-    for (const ServiceVersion& version : service.versions) {
-      if (contains(version.tables, table)) orders[VersionMark::of(version)].emplace(table, row_order(schema));
-    }
-  }
-  keep_orders_of_listed_versions(catalog, std::move(orders));
+// Zero, which stands for the table's beginning, if the version has no note of it.
+TableMoment moment_seen_by(const ServiceVersion& version, const std::string& name, const TableInfo& table) {
+  const auto seen = version.seen_tables->find(name);
+  const bool is_same = seen != version.seen_tables->end() && seen->second.first_generation == table.first_generation();
+  return is_same ? seen->second : TableMoment{table.first_generation()};
 }
 
 }  // namespace
@@ -179,7 +205,7 @@ Result<Schema> schema_after(const TableInfo& table, const DefineTable& define) {
   }
   for (Column column : std::span(wanted, define.schema.columns.end())) {
     if (!column.nullable) return differs(name, "the new column {} must be nullable", column.name);
-    column.id = next_id(next);
+    column.id = last_id(next).next();
     if (was_of_another(next, column.id, column.name)) next.names_version.set(kColumnsLevel, table.version + 1);
     next.columns.push_back(std::move(column));
   }
@@ -233,7 +259,8 @@ Result<Schema> schema_after(const TableInfo& table, const DropColumn& drop) {
   return next;
 }
 
-Schema schema_of_stage(const TableInfo& table, const Schema& wanted) {
+Schema schema_of_stage(const TableInfo& table, const Schema& wanted, Level level, std::uint64_t new_era) {
+  const bool has_heritage = level >= kPinningLevel;
   const Schema& now = table.schema;
   if (schema_after(table, DefineTable{.schema = wanted}) == now) return now;
   const auto key_of = [](const Schema& schema) {
@@ -244,23 +271,40 @@ Schema schema_of_stage(const TableInfo& table, const Schema& wanted) {
     return names;
   };
   Schema next;
-  ColumnId fresh = next_id(now);
+  ColumnId fresh = last_id(now).next();
   for (Column column : wanted.columns) {
     Column old = now.find(column.name) != nullptr ? *now.find(column.name) : Column();
     const bool is_wider = old.type == ColumnType::int32 && column.type == ColumnType::int64;
     const bool is_alike = old.id && (old.type == column.type || is_wider) && old.scale == column.scale;
     if (is_alike && is_wider) remember(old, table.version);
     std::vector<FormerColumn> past = *old.past;
-    for (FormerColumn& former : past) former.type = is_alike ? former.type : column.type;
+    for (FormerColumn& former : past) {
+      if (!is_alike) former.type = column.type;
+      if (!is_alike && has_heritage) former.precision = column.precision;
+    }
     column.past.set(kColumnsLevel, std::move(past));
-    // The versions of deleted rows are kept under this id, by their keys' values.
-    const bool parts_versions = column.id == wanted.version_by && key_of(wanted) != key_of(now);
+    // Before level 4, another id was the only way to forget the versions of deleted rows.
+    const bool parts_versions = !has_heritage && column.id == wanted.version_by && key_of(wanted) != key_of(now);
     column.id = is_alike && !parts_versions ? old.id : std::exchange(fresh, fresh.next());
     next.columns.push_back(std::move(column));
   }
   take_roles(next, wanted);
   next.first_version.set(kColumnsLevel, table.version + 1);
+  Heritage heritage{.era = new_era, .last_id = last_id(now)};
+  if (auto key = inherited_key(now, next); key && next.partition_by == now.partition_by) {
+    heritage.era = now.heritage->era;
+    heritage.key = *std::move(key);
+  }
+  next.heritage.set(level, std::move(heritage));
   return next;
+}
+
+bool forgets_deleted(const Schema& now, const Schema& next) {
+  return now.version_by && now.heritage->era != next.heritage->era;
+}
+
+bool strands_deleted(const Schema& now, const Schema& next) {
+  return inherited_key(now, next) && key_column(now).name != key_column(next).name;
 }
 
 bool changes_columns(const Schema& now, const Schema& next) {
@@ -305,16 +349,15 @@ void note_seen_tables(const Catalog& catalog, ServiceVersion& version) {
 
 const Schema& schema_seen_by(const ServiceVersion& version, const std::string& name, const TableInfo& table,
                              Schema& scratch) {
-  const auto seen = version.seen_tables->find(name);
-  const bool is_same = seen != version.seen_tables->end() && seen->second.first_generation == table.first_generation();
-  const std::uint64_t then = is_same ? seen->second.version : 0;
-  const auto has_changed = [then](const Column& column) { return has_changed_since(column, then); };
-  if (std::ranges::none_of(table.schema.columns, has_changed)) return table.schema;
-  scratch = as_of(table.schema, then);
+  const TableMoment then = moment_seen_by(version, name, table);
+  const auto has_changed = [&](const Column& column) { return has_changed_since(column, then.version); };
+  if (then.lost_names->empty() && std::ranges::none_of(table.schema.columns, has_changed)) return table.schema;
+  scratch = as_of(table.schema, then.version);
   for (std::size_t at = 0; Column & column : scratch.columns) {
     const Column& now = table.schema.columns[at++];
     column.nullable = now.nullable;
     if (now.is_hole()) column = now;
+    if (contains(*then.lost_names, column.name)) column.name.clear();
   }
   return scratch;
 }
@@ -329,9 +372,96 @@ Schema schema_for_queries(const Catalog& catalog, const std::string& name) {
   return schema;
 }
 
+bool predates_schema(const ServiceVersion& version, const std::string& name, const TableInfo& table) {
+  return moment_seen_by(version, name, table).version < *table.schema.first_version;
+}
+
+// A new schema matches columns by their present names, and keeps no holes.
+ServiceVersion carried_over(ServiceVersion version, const std::string& name, const TableInfo& now,
+                            const TableInfo& next) {
+  if (next.schema.first_version == now.schema.first_version) return version;
+  TableMoment then = moment_seen_by(version, name, now);
+  std::vector<std::string> lost = *then.lost_names;
+  const Schema seen = as_of(now.schema, then.version);
+  for (std::size_t at = 0; const Column& column : seen.columns) {
+    const bool stays = next.schema.find(now.schema.columns[at++].name) != nullptr;
+    if (!stays && !column.name.empty() && !contains(lost, column.name)) lost.push_back(column.name);
+  }
+  if (lost.empty()) return version;
+  then.lost_names.set(kPinningLevel, std::move(lost));
+  std::map<std::string, TableMoment> moments = *version.seen_tables;
+  moments[name] = std::move(then);
+  version.seen_tables.set(kColumnsLevel, std::move(moments));
+  return version;
+}
+
+abi::KeyType key_type(const Column& key) {
+  return {key.type == ColumnType::int32 ? ColumnType::int64 : key.type,
+          key.type == ColumnType::decimal ? key.scale : std::uint8_t{0}};
+}
+
+bool keeps_key(const Column& key, const Column& next_key) {
+  return key.name == next_key.name && key_type(key) == key_type(next_key);
+}
+
+bool keeps_order(const RowOrder& order, const Schema& next) {
+  return std::ranges::mismatch(order, row_order(next)).in1 == order.end();
+}
+
+// A service that names no column for its keys means the one that partitioned the table when it was deployed. Nor can it
+// say in which order it needs a key's rows.
 void note_former_table(Catalog& catalog, const std::string& name, const Schema& schema) {
-  note_former_key(catalog, name, schema);
-  note_former_order(catalog, name, schema);
+  auto orders = *catalog.former_orders;
+  for_each_reader(catalog, name, [&](const ServiceVersion& version) {
+    catalog.former_keys[version.artifact].emplace(name, key_column(schema));
+    orders[VersionMark::of(version)].emplace(name, row_order(schema));
+  });
+  keep_former_keys(catalog);
+  keep_orders_of_listed_versions(catalog, std::move(orders));
+}
+
+void note_new_schema(Catalog& catalog, const std::string& name, const TableInfo& now, const TableInfo& next) {
+  if (catalog.level < kPinningLevel) {
+    if (next.schema.partition_by != now.schema.partition_by || row_order(next.schema) != row_order(now.schema))
+      note_former_table(catalog, name, now.schema);
+    return;
+  }
+  auto orders = *catalog.former_orders;
+  for_each_reader(catalog, name, [&](ServiceVersion& version) {
+    std::array<Schema, 2> scratch;
+    const Schema& before = schema_seen_by(version, name, now, scratch[0]);
+    version = carried_over(version, name, now, next);
+    const Schema& after = schema_seen_by(version, name, next, scratch[1]);
+    if (!keeps_key(key_column(before), key_column(after)))
+      catalog.former_keys[version.artifact].emplace(name, key_column(before));
+    if (!keeps_order(row_order(before), after)) orders[VersionMark::of(version)].emplace(name, row_order(before));
+  });
+  keep_former_keys(catalog);
+  keep_orders_of_listed_versions(catalog, std::move(orders));
+}
+
+Result<> check_former_key(const Catalog& catalog, const ServiceVersion& version, const std::string& name,
+                          const Schema& seen) {
+  const auto tables = catalog.former_keys.find(version.artifact);
+  if (tables == catalog.former_keys.end() || !tables->second.contains(name)) return {};
+  const Column& former = tables->second.at(name);
+  if (keeps_key(former, key_column(seen))) return {};
+  return fail(Code::conflict, "schema_mismatch",
+              "the service's keys are of '{}' as it was at the deploy, and the table has since been made with another "
+              "partition column or type; declare the PartitionColumn, and build the service again",
+              former.name);
+}
+
+Result<> check_former_order(const Catalog& catalog, const ServiceVersion& version, const std::string& name,
+                            const Schema& seen) {
+  const auto tables = catalog.former_orders->find(VersionMark::of(version));
+  if (tables == catalog.former_orders->end() || !tables->second.contains(name)) return {};
+  const RowOrder& former = tables->second.at(name);
+  if (keeps_order(former, seen)) return {};
+  return fail(Code::conflict, "schema_mismatch",
+              "a key's rows were ordered by ({}) at the service's deploy, and the table has since been made with the "
+              "order ({}); deploy the service again if that suits it",
+              fmt::join(former, ", "), fmt::join(row_order(seen), ", "));
 }
 
 void inherit_former_orders(Catalog& catalog, const ServiceVersion& earlier, const ServiceVersion& heir) {

@@ -17,7 +17,12 @@ Result<Schema> schema_after(const TableInfo& table, const DefineTable& define);
 Result<Schema> schema_after(const TableInfo& table, const RenameColumn& rename);
 Result<Schema> schema_after(const TableInfo& table, const DropColumn& drop);
 // That of a stage. Each column that the table has too keeps its former names, and its id if its values are the same.
-Schema schema_of_stage(const TableInfo& table, const Schema& wanted);
+// `new_era` is one that no schema of the table has had. See Heritage.
+Schema schema_of_stage(const TableInfo& table, const Schema& wanted, Level level, std::uint64_t new_era = UINT64_MAX);
+// For a table's schema and its stage's: whether the versions of its deleted rows end with the swap,
+bool forgets_deleted(const Schema& now, const Schema& next);
+// and whether they would not, but for lying in the partitions of another column.
+bool strands_deleted(const Schema& now, const Schema& next);
 
 // Whether it does more than add columns under names of their own.
 bool changes_columns(const Schema& now, const Schema& next);
@@ -39,8 +44,28 @@ const Schema& schema_seen_by(const ServiceVersion& version, const std::string& n
 // The columns that SQL has. One that is about to allow nulls does so already.
 Schema schema_for_queries(const Catalog& catalog, const std::string& name);
 
-// For a table that is dropped, or replaced with another schema. See Catalog::former_keys and former_orders.
+// Whether the table has been given a new schema since the version's deploy.
+bool predates_schema(const ServiceVersion& version, const std::string& name, const TableInfo& table);
+// The version as it will be once the table, which is `now`, has become `next`. See TableMoment::lost_names.
+ServiceVersion carried_over(ServiceVersion version, const std::string& name, const TableInfo& now,
+                            const TableInfo& next);
+// Equal for partition columns whose equal values are the same key, and so lie in the same partition.
+abi::KeyType key_type(const Column& key);
+// These two take schemas by the names of one version. They say whether its keys are still of the same column,
+bool keeps_key(const Column& key, const Column& next_key);
+// and whether a key's rows still come in that order.
+bool keeps_order(const RowOrder& order, const Schema& next);
+
+// For a table that is dropped. See Catalog::former_keys and former_orders.
 void note_former_table(Catalog& catalog, const std::string& name, const Schema& schema);
+// For one that is about to be replaced by a stage with a new schema.
+void note_new_schema(Catalog& catalog, const std::string& name, const TableInfo& now, const TableInfo& next);
+// Each fails with the cause if the version is noted to have had another partition column than this schema, by its own
+// names, or another order.
+Result<> check_former_key(const Catalog& catalog, const ServiceVersion& version, const std::string& name,
+                          const Schema& seen);
+Result<> check_former_order(const Catalog& catalog, const ServiceVersion& version, const std::string& name,
+                            const Schema& seen);
 void inherit_former_orders(Catalog& catalog, const ServiceVersion& earlier, const ServiceVersion& heir);
 
 // For apply_change(). DefineTable's is for a table that exists.

@@ -137,7 +137,7 @@ TEST_F(Columns, AStageKeepsAnIdOnlyForTheSameValues) {
   rename("a", "c");
   Schema wanted = schema_of({nullable("b", int64), nullable("a", int32), nullable("c", int64)});
   wanted.version_by = ColumnId(4);
-  const Schema staged = schema_of_stage(table(), wanted);
+  const Schema staged = schema_of_stage(table(), wanted, kColumnsLevel);
   EXPECT_EQ(staged.find("b")->id, ColumnId(4));
   EXPECT_EQ(staged.version_by, ColumnId(2));
   EXPECT_EQ(as_of(staged, 1).find("a")->id, ColumnId(2));
@@ -145,8 +145,8 @@ TEST_F(Columns, AStageKeepsAnIdOnlyForTheSameValues) {
   // The versions of deleted rows must not be taken for those of other keys.
   wanted.columns[1].nullable = false;
   wanted.primary_key.emplace_back(2);
-  EXPECT_GT(schema_of_stage(table(), wanted).version_by, ColumnId(3));
-  EXPECT_EQ(schema_of_stage(table(), present_columns(table().schema)), table().schema);
+  EXPECT_GT(schema_of_stage(table(), wanted, kColumnsLevel).version_by, ColumnId(3));
+  EXPECT_EQ(schema_of_stage(table(), present_columns(table().schema), kColumnsLevel), table().schema);
 }
 
 }  // namespace

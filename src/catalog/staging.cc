@@ -63,9 +63,16 @@ TableJob drop_of(const TableInfo& table) { return {.table = {table.id, table.ver
 }  // namespace
 
 Result<> check_writable(const Catalog& catalog, const std::string& name, const TableInfo& table, bool is_its_mirror) {
-  if (voiding_of_stage(catalog, name, table)) return being_replaced(name);
-  if (table.mirror->empty() || is_its_mirror || catalog.stage_of(name) != nullptr) return {};
-  return is_mirror(name, *table.mirror);
+  const bool is_being_replaced = voiding_of_stage(catalog, name, table).has_value();
+  if (!is_being_replaced && (table.mirror->empty() || is_its_mirror || catalog.stage_of(name) != nullptr)) return {};
+  if (is_fencing(catalog, name, table)) return table_busy(name);
+  return is_being_replaced ? being_replaced(name) : is_mirror(name, *table.mirror);
+}
+
+bool is_fencing(const Catalog& catalog, const std::string& name, const TableInfo& table) {
+  const StagedTable* stage = catalog.stage_of(name);
+  const auto job = catalog.table_jobs.find(job_of(stage != nullptr ? stage->table.id : table.id));
+  return job != catalog.table_jobs.end() && !job->second.fence.is_left_out();
 }
 
 std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::string& name, const TableInfo& table) {
@@ -78,6 +85,10 @@ bool is_swapping(const Catalog& catalog, std::string_view name) {
   return !catalog.table_jobs.empty() && catalog.table_jobs.contains(job_of_swap(name));
 }
 
+std::unexpected<Error> still_swapping(std::string_view name) {
+  return fail(Code::unavailable, "table_busy", "some partition has yet to drop the rows that table {} had", name);
+}
+
 std::unexpected<Error> stage_gone(const std::string& name) {
   return fail(Code::conflict, kStageGone,
               "the replacement of table {} was given up, and changed nothing: rows were deleted or purged, the table "
@@ -86,12 +97,12 @@ std::unexpected<Error> stage_gone(const std::string& name) {
               name);
 }
 
-Result<> check_staging_level(Level level) {
-  if (level >= kStagingLevel) return {};
+Result<> check_staging_level(Level level, Level needed) {
+  if (level >= needed) return {};
   return fail(Code::conflict, kNeedsUpgrade,
               "this needs level {}, and the cluster is at level {}; upgrade every node, and run `tallyhost upgrade "
               "finish`",
-              kStagingLevel, level);
+              needed, level);
 }
 
 std::string job_of(TableId table) { return fmt::format("#{}", table); }
@@ -107,7 +118,13 @@ Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed) {
   StagedTable stage{live, live.id, live.version, begin.holder};
   if (const std::optional<Schema>& wanted = *begin.schema) {
     TH_TRY(validate(*wanted));
-    stage.table.schema = schema_of_stage(live, *wanted);
+    stage.table.schema = schema_of_stage(live, *wanted, catalog.level, catalog.version + 1);
+    if (catalog.level >= kPinningLevel && !*begin.forgets_deleted && strands_deleted(live.schema, stage.table.schema)) {
+      return fail(Code::conflict, "forgets_deleted",
+                  "under another partition_by, table {} forgets the versions at which rows were deleted, so a late "
+                  "write could bring one back. If none can come, give --forget-deleted",
+                  begin.name);
+    }
     if (stage.table.schema != live.schema) ++stage.table.version;
   }
   drop_stages_if(catalog, [&](const StagedTable& other_stage) { return other_stage.replaces == live.id; });
@@ -138,9 +155,7 @@ Result<> run(Catalog& catalog, const SwapStage& swap) {
   if (live.version != stage.replaces_version || catalog.is_closed_to_sources(stage.table)) return stage_gone(swap.name);
   if (stage.table.version != live.version) {
     TH_TRY(check_readers_mark(catalog, swap.name, swap.checked));
-    if (stage.table.schema.partition_by != live.schema.partition_by ||
-        row_order(stage.table.schema) != row_order(live.schema))
-      note_former_table(catalog, swap.name, live.schema);
+    note_new_schema(catalog, swap.name, live, stage.table);
   }
   catalog.table_jobs[job_of_swap(swap.name)] = drop_of(live);
   live = stage.table;
@@ -195,6 +210,11 @@ Result<> run(Catalog& catalog, const DisownForgotten& disown) {
 
 void swap_again(Catalog& catalog, const std::string& name, TableId successor, std::uint64_t version, Schema schema) {
   TableInfo& live = catalog.tables.at(name);
+  if (catalog.level >= kPinningLevel) {
+    TableInfo next{successor, version, schema};
+    next.first_id.set(catalog.level, live.first_generation());
+    note_new_schema(catalog, name, live, next);
+  }
   catalog.table_jobs.erase(name);  // It alters the generation that has gone.
   catalog.table_jobs[job_of_swap(name)] = drop_of(live);
   live.first_id.set(catalog.level, live.first_generation());

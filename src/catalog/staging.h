@@ -23,8 +23,13 @@ inline constexpr const char* kStageGone = "stage_gone";
 inline constexpr const char* kNeedsUpgrade = "needs_upgrade";
 
 // Whether rows of `table`, which is the table of that name or its stage, may be inserted or updated. A refusal rests on
-// this copy of the catalog, and has the reason "being_replaced" or "mirror".
+// this copy of the catalog, and has the reason "being_replaced" or "mirror". While is_fencing(), it is retryable
+// instead.
 Result<> check_writable(const Catalog& catalog, const std::string& name, const TableInfo& table, bool is_its_mirror);
+
+// Whether the fence of the table's stage, or of its mirror, has yet to reach some partition. Until it has, another node
+// may take writes, so no client is told of the stage or the mirror.
+bool is_fencing(const Catalog& catalog, const std::string& name, const TableInfo& table);
 
 // What must be committed before rows of `table` are deleted or purged, if anything.
 std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::string& name, const TableInfo& table);
@@ -33,8 +38,10 @@ std::optional<AbandonStage> voiding_of_stage(const Catalog& catalog, const std::
 // ones, since a node with an old catalog could read the old ones afterwards.
 bool is_swapping(const Catalog& catalog, std::string_view name);
 
+std::unexpected<Error> still_swapping(std::string_view name);
 std::unexpected<Error> stage_gone(const std::string& name);
-Result<> check_staging_level(Level level);
+// Fails with kNeedsUpgrade below that level.
+Result<> check_staging_level(Level level, Level needed = kStagingLevel);
 
 // The names in Catalog::table_jobs of the jobs that list no table: that of a stage, a fence or a repeated drop, and
 // that which drops the generation that a swap has replaced.

@@ -24,6 +24,10 @@ void follow::add_command(CLI::App& app, std::function<Result<>(const Options&)> 
       ->type_name("FILE")
       ->check(not_empty())
       ->needs("--copy-again");
+  command
+      .add_flag("--forget-deleted", options->forget_deleted,
+                "Accept that another partition_by forgets deleted versions")
+      ->needs("--schema");
   command.add_option("--from", options->from, "The table there, if it has another name")
       ->type_name("[SCHEMA.]NAME")
       ->group("PostgreSQL");

@@ -21,6 +21,7 @@ struct LoadOptions {
   std::vector<std::string> files;
   bool replace = false;
   std::string schema;  // A path.
+  bool forget_deleted = false;
   bool propose = false;
   // For a Delta table.
   bool copy_again = false;
@@ -88,7 +89,7 @@ Result<load::RemoteTable> open_table(Client& client, const LoadOptions& options)
   if (!options.schema.empty() && !options.replace && !options.copy_again)
     return fail(Code::bad_request, "usage", "--schema needs --replace; to alter a table, use `tallyhost table put`");
   load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client, options.table));
-  TH_TRY(table.plan_schema(TH_TRY(load::read_schema_file(options.schema))));
+  TH_TRY(table.plan_schema(TH_TRY(load::read_schema_file(options.schema)), options.forget_deleted));
   return table;
 }
 
@@ -161,6 +162,10 @@ void add_load_command(CLI::App& app) {
   command.add_option("--schema", options->schema, "With --replace: the table gets this schema in the same step")
       ->type_name("FILE")
       ->check(not_empty());
+  command
+      .add_flag("--forget-deleted", options->forget_deleted,
+                "Accept that another partition_by forgets deleted versions")
+      ->needs("--schema");
   command
       .add_option("--on-conflict", loading.choices.on_conflict, "For a primary key that is stored with other values")
       ->check(CLI::IsMember({"reject", "skip", "replace", "update", "fill"}));

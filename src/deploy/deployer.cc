@@ -222,6 +222,11 @@ Result<> Deployer::check_guest(const Job& job) const {
 void Deployer::store(const JobPtr& job) {
   if (const Result<> runs = check_guest(*job); !runs) return finish(job, std::unexpected(runs.error()));
   const Catalog& catalog = *cluster_.catalog();
+  // A new schema may have changed what its names mean since the rollback began.
+  if (auto& earlier = job->rolls_back_to) {
+    const Result<const ServiceVersion*> listed = catalog.find(job->service, earlier->number);
+    if (listed && VersionMark::of(**listed) == VersionMark::of(*earlier)) earlier = **listed;
+  }
   auto tables = job->restored ? job->restored->version.tables
                               : deploy::check_manifest(job->program->manifest(), catalog, job->grantable_tables,
                                                        env_.limits.budget_ceiling,

@@ -76,6 +76,24 @@ Result<> check_uses(const abi::Manifest& manifest, const std::string& table, con
   return {};
 }
 
+bool takes_groups(const abi::Manifest& manifest, const std::string& table) {
+  return std::ranges::any_of(manifest.stages, [&](const abi::Stage& stage) {
+    return std::ranges::any_of(stage.inputs, [&](const auto& input) { return input.table == table && input.grouped; });
+  });
+}
+
+// What would otherwise fail its calls.
+Result<> check_rollback(const abi::Manifest& manifest, const Catalog& catalog, const ServiceVersion& version,
+                        const std::string& name, const TableInfo& table) {
+  Schema scratch;
+  const Schema& seen = schema_seen_by(version, name, table, scratch);
+  TH_TRY(check_uses(manifest, name, seen));
+  if (!predates_schema(version, name, table)) return {};
+  if (takes_groups(manifest, name)) TH_TRY(check_former_order(catalog, version, name, seen));
+  const bool names_its_key = std::ranges::count(manifest.partition_columns, name, &abi::KeyColumn::table) != 0;
+  return names_its_key ? Result<>() : check_former_key(catalog, version, name, seen);
+}
+
 // A manifest before version 3 does not say which inputs are Lookups. A Lookup began with its table's partition column,
 // and was searched by that of another input.
 std::ptrdiff_t iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage) {
@@ -91,11 +109,6 @@ std::ptrdiff_t iterable_inputs(const abi::Manifest& manifest, const abi::Stage& 
 
 }  // namespace
 
-abi::KeyType key_type(const Column& key) {
-  return {key.type == ColumnType::int32 ? ColumnType::int64 : key.type,
-          key.type == ColumnType::decimal ? key.scale : std::uint8_t{0}};
-}
-
 Result<> check_iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage) {
   if (stage.shape != abi::Shape::partition || iterable_inputs(manifest, stage) <= 1) return {};
   return fail(Code::failed, "needs_rebuild",
@@ -109,9 +122,8 @@ Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, c
                                                 const abi::Budget& ceiling, const ServiceVersion* earlier) {
   const auto check_table = [&](const std::string& name) -> Result<> {
     const TableInfo& table = *TH_TRY(table_named(catalog, name));
-    Schema scratch;
-    const Result<> fits =
-        check_uses(manifest, name, earlier != nullptr ? schema_seen_by(*earlier, name, table, scratch) : table.schema);
+    const Result<> fits = earlier != nullptr ? check_rollback(manifest, catalog, *earlier, name, table)
+                                             : check_uses(manifest, name, table.schema);
     return fits ? fits : mismatch(name, fits.error());
   };
   std::set<std::string> names;
@@ -136,20 +148,15 @@ Result<> check_goes_on(const abi::Manifest& manifest, const ServiceVersion& vers
                        const TableInfo& now, const TableInfo& next) {
   std::array<Schema, 2> scratch;
   const Schema& before = schema_seen_by(version, name, now, scratch[0]);
-  const Schema& after = schema_seen_by(version, name, next, scratch[1]);
+  const Schema& after = schema_seen_by(carried_over(version, name, now, next), name, next, scratch[1]);
   // One that is broken already must not stand in the way of the change that mends it.
   if (!check_uses(manifest, name, before)) return {};
   TH_TRY(check_uses(manifest, name, after));
   const Column& key = *before.find(before.partition_by);
-  const Column& next_key = *after.find(after.partition_by);
-  if (key.name != next_key.name || key_type(key) != key_type(next_key))
+  if (!keeps_key(key, *after.find(after.partition_by)))
     return fail(Code::conflict, "schema_mismatch", "its keys are of '{}', as the table has it now", key.name);
   const RowOrder order = row_order(before);
-  const auto takes_groups = [&](const abi::Stage& stage) {
-    return std::ranges::any_of(stage.inputs, [&](const auto& input) { return input.table == name && input.grouped; });
-  };
-  if (std::ranges::mismatch(order, row_order(after)).in1 != order.end() &&
-      std::ranges::any_of(manifest.stages, takes_groups))
+  if (!keeps_order(order, after) && takes_groups(manifest, name))
     return fail(Code::conflict, "schema_mismatch", "it takes a key's rows in the order ({})", fmt::join(order, ", "));
   return {};
 }

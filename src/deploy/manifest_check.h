@@ -15,9 +15,6 @@ Result<std::vector<std::string>> check_manifest(const abi::Manifest& manifest, c
 Result<> check_goes_on(const abi::Manifest& manifest, const ServiceVersion& version, const std::string& name,
                        const TableInfo& now, const TableInfo& next);
 
-// Equal for partition columns whose equal values are the same key, and so lie in the same partition.
-abi::KeyType key_type(const Column& key);
-
 // Refuses a `partition` stage that can loop over two inputs, as earlier SDKs allowed. Only plans that run the stage are
 // refused, so that its service still restores and answers its other routes.
 Result<> check_iterable_inputs(const abi::Manifest& manifest, const abi::Stage& stage);

@@ -68,7 +68,7 @@ Result<Follower> Follower::open(const Options& options, std::string name) {
   Follower follower(options, std::move(client), std::move(table), std::move(name));
   follower.owes_copy_ = options.copy_again;
   follower.new_schema_ = TH_TRY(load::read_schema_file(options.schema));
-  TH_TRY(follower.table_.plan_schema(follower.new_schema_));
+  TH_TRY(follower.table_.plan_schema(follower.new_schema_, options.forget_deleted));
   if (!options.rejects.empty()) {
     Descriptor file(::open(options.rejects.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
     if (!file) return system_failure("open", options.rejects, errno);
@@ -80,7 +80,8 @@ Result<Follower> Follower::open(const Options& options, std::string name) {
 
 Result<load::RemoteTable> Follower::open_table() {
   load::RemoteTable table = TH_TRY(load::RemoteTable::open_to_write(client_, table_.name()));
-  if (!successor_ || table.id() != successor_->table_.id()) TH_TRY(table.plan_schema(new_schema_));
+  if (!successor_ || table.id() != successor_->table_.id())
+    TH_TRY(table.plan_schema(new_schema_, options_->forget_deleted));
   return table;
 }
 

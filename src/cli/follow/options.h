@@ -14,6 +14,7 @@ struct Options {
   bool end = false;
   bool copy_again = false;
   std::string schema;  // A path. That copy gets the schema in it.
+  bool forget_deleted = false;
   // For PostgreSQL.
   std::string from;
   std::string publication;

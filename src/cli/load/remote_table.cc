@@ -81,9 +81,10 @@ Result<RemoteTable> RemoteTable::open_to_write(Client& client, const std::string
               table.level_, kLevel, this_release().name);
 }
 
-Result<> RemoteTable::plan_schema(const std::string& text) {
+Result<> RemoteTable::plan_schema(const std::string& text, bool may_forget_deleted) {
+  may_forget_deleted_ = may_forget_deleted;
   if (text.empty()) return {};
-  Schema next = schema_of_stage({.version = version(), .schema = schema_}, TH_TRY(parse_schema(text)));
+  Schema next = schema_of_stage({.version = version(), .schema = schema_}, TH_TRY(parse_schema(text)), level_);
   if (next != std::exchange(schema_, next)) planned_ = text;
   return {};
 }

@@ -26,8 +26,10 @@ class RemoteTable {
   static Result<RemoteTable> open_to_write(Client& client, const std::string& name);
   // From now on schema() is what a replacement with this schema, in JSON, will have. The table itself must then get no
   // rows. An empty text changes nothing.
-  Result<> plan_schema(const std::string& text);
+  Result<> plan_schema(const std::string& text, bool may_forget_deleted);
   const std::string& planned_schema() const { return planned_; }
+  // See BeginStage::forgets_deleted.
+  bool may_forget_deleted() const { return may_forget_deleted_ && !planned_.empty(); }
   // The stage with this id. It is open to its sources, and is written as that mirror, if one is named.
   RemoteTable stage(TableId id, const std::string& mirror) const;
   // From now on, its requests are those of that mirror's source.
@@ -110,6 +112,7 @@ class RemoteTable {
   Schema schema_;
   std::uint32_t stored_columns_ = 0;
   std::string planned_;  // Empty unless `schema_` differs from the table's.
+  bool may_forget_deleted_ = false;
   TableId id_;
   TableId first_generation_;
   Level level_ = kFirstLevel;

@@ -61,10 +61,14 @@ struct Replacement::State {
 
 Result<Replacement> Replacement::begin(Client& client, const RemoteTable& table, const std::string& mirror) {
   Client own = TH_TRY(client.another());
-  const HttpResponse response = TH_TRY(client.send_retrying(
-      table.post("stages?mirror=" + url_escape(mirror), "application/json", table.planned_schema()), kPatience));
+  const std::string path =
+      "stages?mirror=" + url_escape(mirror) + (table.may_forget_deleted() ? "&forget_deleted=true" : "");
+  const HttpResponse response =
+      TH_TRY(client.send_retrying(table.post(path, "application/json", table.planned_schema()), kPatience));
   const nlohmann::json answer = nlohmann::json::parse(response.body);
   if (!answer.contains("stage") || !answer.contains("lease_ms")) return not_from_a_node();
+  if (answer.value("forgets_deleted", false))
+    fmt::print(stderr, "With its new schema, {} forgets the versions at which rows were deleted.\n", table.name());
   auto state =
       std::make_unique<State>(std::move(own), table.stage(TableId(answer["stage"].get<std::uint32_t>()), mirror));
   const Duration gap = Duration(answer["lease_ms"].get<std::int64_t>() * 1ms) / kRenewalsALease;
