@@ -6,6 +6,7 @@
 #include "api/json.h"
 #include "archive/archiver.h"
 #include "archive/standby/keeper.h"
+#include "catalog/staging.h"
 #include "catalog/upgrade.h"
 #include "cluster/status/diagnosis.h"
 #include "deploy/guest_level.h"
@@ -101,12 +102,14 @@ Json describe_archive(const Catalog& catalog, const std::optional<ArchiveReport>
 Json describe_tables(const Catalog& catalog) {
   Json tables = Json::array();
   for (const auto& [name, table] : catalog.tables) {
-    const bool is_being_replaced = catalog.stage_of(name) != nullptr;
+    const bool is_being_replaced = catalog.stage_of(name) != nullptr && !is_fencing(catalog, name, table);
+    const bool is_mirror =
+        !table.mirror->empty() && (catalog.stage_of(name) != nullptr || !is_fencing(catalog, name, table));
     const bool is_closed = catalog.is_closed_to_sources(table);
-    if (!is_being_replaced && !is_closed && table.mirror->empty()) continue;
+    if (!is_being_replaced && !is_closed && !is_mirror) continue;
     tables.push_back({{"name", name},
                       {"being_replaced", is_being_replaced},
-                      {"mirror", table.mirror->empty() ? Json() : Json(*table.mirror)},
+                      {"mirror", is_mirror ? Json(*table.mirror) : Json()},
                       {"closed", is_closed}});
   }
   return tables;

@@ -84,6 +84,17 @@ void Cluster::form(const Formation& formation, Done<> done) { parts_->founder.fo
 
 const std::shared_ptr<const Catalog>& Cluster::catalog() const { return parts_->catalog.shared(); }
 void Cluster::on_catalog(Task listener) { parts_->catalog.on_change(std::move(listener)); }
+Result<> Cluster::await_recall(TableId table) {
+  constexpr int kSweepsToRecall = 5;
+  const Env& env = parts_->context.env;
+  const Duration patience = kSweepsToRecall * env.limits.sweep_interval;
+  const Instant now = env.loop.now();
+  std::erase_if(missed_since_,
+                [&](const auto& one) { return now - one.second > 10 * patience; });  // For a later rescue.
+  if (now - missed_since_.try_emplace(table, now).first->second > patience) return {};
+  return fail(Code::unavailable, "table_pending", "the catalog may be about to recall that the table was replaced");
+}
+
 void Cluster::refresh(Duration timeout, Done<> done) {
   parts_->refresher.refresh(timeout, [&lease = parts_->lease, done = std::move(done)](Result<> refreshed) mutable {
     if (!refreshed || !lease.awaits_declaration()) return done(std::move(refreshed));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "catalog/changes.h"
@@ -37,6 +38,9 @@ class Cluster {
   // Brings the copy up to all that was committed before now, for a name or token that it lacks. Concurrent refreshes
   // share their work. Fails with a retryable error after `timeout`.
   void refresh(Duration timeout, Done<> done);
+  // For a table that a partition has dropped, and that a fresh copy still lists: a rescue has made the catalog forget
+  // a swap or a drop. The partitions soon remind it of a swap, so for a few sweeps this gives a retryable error.
+  Result<> await_recall(TableId table);
   // Brings the copy up to a version that exists, from any node that has it.
   void catch_up(std::uint64_t version, Duration timeout, Done<> done);
   // Succeeds once the change is committed and has reached the reachable nodes, this one included, and names the others.
@@ -94,6 +98,7 @@ class Cluster {
   explicit Cluster(std::unique_ptr<Parts> parts);
   std::unique_ptr<Parts> parts_;
   std::int64_t standby_time_us_ = 0;
+  std::map<TableId, Instant> missed_since_;
 };
 
 }  // namespace th

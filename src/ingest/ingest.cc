@@ -22,6 +22,7 @@ constexpr std::size_t kMostOpenShares = 24'000;
 // A client retries after a second, and must then send its body again.
 constexpr Duration kReservationTime = 3s;
 constexpr Duration kSwapPollGap = 5ms;
+constexpr Duration kFencePatience = 10s;  // A fence takes two rounds through all partitions.
 // A node that has missed a new table fetches it well within this time.
 constexpr Duration kLongestCatchUp = 1s;
 
@@ -208,11 +209,12 @@ void Ingest::look_up(const JobPtr& job) {
   job->refusal.reset();
   job->write.start_over();
   job->catalog = cluster_.catalog();
-  job->write.go_by(*job->catalog);
+  job->write.go_by(*job->catalog, job->confirmed);
   const std::string& name = job->write.request().table;
   const TableInfo* const table = job->find_in(*job->catalog);
   if (table == nullptr) return finish_if_current(job, no_such_table(name));
-  if (job->catalog->is_closing(name)) return await_swap(job);
+  if (is_swapping(*job->catalog, name)) return await_table_job(job, kRefreshPatience, table_closing(name).error());
+  if (job->catalog->is_closing(name)) return finish(job, table_closing(name));
   // A key is no guard here, as it is scoped to the table that the write was meant for.
   if (const auto known = known_since_.find(table->first_generation());
       known != known_since_.end() && known->second > job->start + kLongestCatchUp) {
@@ -223,12 +225,10 @@ void Ingest::look_up(const JobPtr& job) {
   check_marks(job);
 }
 
-// A swap closes its table for some milliseconds, which no client should notice.
-void Ingest::await_swap(const JobPtr& job) {
-  const std::string& name = job->write.request().table;
-  const Duration left = std::min(job->deadline, job->start + kRefreshPatience) - env_.loop.now();
-  if (left <= kSwapPollGap || !job->catalog->table_jobs.contains(job_of_swap(name)))
-    return finish(job, table_closing(name));
+// A swap or a fence closes its table for some milliseconds, which no client should notice.
+void Ingest::await_table_job(const JobPtr& job, Duration patience, Error refusal) {
+  const Duration left = std::min(job->deadline, job->start + patience) - env_.loop.now();
+  if (left <= kSwapPollGap) return finish(job, std::unexpected(std::move(refusal)));
   env_.loop.start_timer(kSwapPollGap, [this, job, left] {
     cluster_.refresh(left - kSwapPollGap, [this, job](const Result<>& /*fresh*/) { look_up(job); });
   });
@@ -246,6 +246,7 @@ void Ingest::check_marks(const JobPtr& job) {
     if (!request.sender.losses || job->write.record()) return {};
     return check_load(*job->catalog, request.table, job->table(), nullptr);
   }();
+  if (!allowed && allowed.error().retryable()) return await_table_job(job, kFencePatience, allowed.error());
   allowed ? check_source(job) : refuse_sender(job, allowed.error());
 }
 
@@ -313,6 +314,7 @@ void Ingest::ask_for_old_claim(const JobPtr& job) {
 }
 
 void Ingest::refuse_unless_repeated(const JobPtr& job, Error error) {
+  if (job->cut_short && !error.retryable()) return finish(job, std::unexpected(*job->cut_short));
   const bool may_have_passed =
       job->table().version > 1 || error.code == Code::conflict || error.code == Code::bad_request;
   if (!job->write.request().idempotency_key || job->note_seen || !may_have_passed || error.retryable())
@@ -351,9 +353,27 @@ void Ingest::claim(const JobPtr& job) {
   submit(job, job->write.claims(/*only_look=*/job->refusal.has_value()), [this, job](const auto& outcomes) {
     const Result<std::optional<KeyNote>> first = job->write.claimed(outcomes);
     if (!first && first.error().reason == "key_reused" && job->write.try_old_fingerprint()) return parse(job);
+    if (!first && first.error().reason == kColumnsNewer) return catch_up(job, first.error(), /*may_have_stored=*/false);
     if (!first) return finish_if_current(job, std::unexpected(first.error()));
     if (job->refusal && !*first) return finish(job, std::unexpected(*job->refusal));
-    if (!read_as_noted(job, *first)) job->write.may_have_moved() ? recall(job) : commit(job);
+    if (read_as_noted(job, *first)) return;
+    const TableId generation = *first ? *(*first)->generation : TableId();
+    if (!generation || generation == job->table().id) return job->write.may_have_moved() ? recall(job) : commit(job);
+    // The swap has undone the shares that were stored, and the write was never acknowledged.
+    unless_stored(job, [this, job, generation] {
+      TH_PROBE("ingest.stored_anew_after_a_swap");
+      job->noted.reset();
+      job->note_seen = false;
+      job->write.start_over_after(generation);
+      parse(job);
+    });
+  });
+}
+
+void Ingest::unless_stored(const JobPtr& job, Task unstored) {
+  if (!job->write.request().idempotency_key) return unstored();
+  submit(job, job->write.repeats(), [this, job, unstored = std::move(unstored)](const auto& outcomes) mutable {
+    Write::count_unstored(outcomes) == 0 ? name_rows(job, job->write.total(outcomes)) : unstored();
   });
 }
 
@@ -374,21 +394,24 @@ void Ingest::commit(const JobPtr& job) {
   }
   if (auto abandon = voiding_of_stage(*job->catalog, job->write.request().table, job->table())) {
     TH_CHECK(job->write.request().kind != WriteKind::insert);
-    return void_stage(env_, cluster_, *std::move(abandon), job->deadline, [this, job](const Result<>& voided) {
-      voided ? look_up(job) : finish(job, std::unexpected(voided.error()));
-    });
+    return unless_stored(job, [this, job, abandon = *std::move(abandon)] { cancel_replacement(job, abandon); });
   }
   submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
 }
 
+void Ingest::cancel_replacement(const JobPtr& job, AbandonStage abandon) {
+  void_stage(env_, cluster_, std::move(abandon), job->deadline, [this, job](const Result<>& voided) {
+    voided ? look_up(job) : finish(job, std::unexpected(voided.error()));
+  });
+}
+
 void Ingest::conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes) {
   const Result<WriteOutcome> total = job->write.total(outcomes);
-  if (!total && total.error().reason == kTableClosing) {
-    return catch_up(job, total.error(), std::ranges::any_of(outcomes, [](const Result<Bytes>& one) {
-                      const Result<WriteOutcome> share = decode_outcome(one);
-                      return share || share.error().reason != kTableClosing;
-                    }));
-  }
+  const auto is_for_a_later_catalog = [](const Result<WriteOutcome>& one) {
+    return !one && (one.error().reason == kTableClosing || one.error().reason == kColumnsNewer);
+  };
+  if (is_for_a_later_catalog(total))
+    return catch_up(job, total.error(), !std::ranges::all_of(outcomes, is_for_a_later_catalog, decode_outcome));
   const auto is_stored = [](const Result<Bytes>& one) { return decode_outcome(one).has_value(); };
   const bool names_moved = !total && total.error().reason == kNamesMoved;
   // Neither reading of its body would now suit all its partitions.
@@ -409,7 +432,13 @@ void Ingest::catch_up(const JobPtr& job, Error refusal, bool may_have_stored) {
   if (may_have_stored) job->cut_short = refusal;
   const Duration patience = std::min(job->deadline - env_.loop.now(), kRefreshPatience);
   cluster_.refresh(patience, [this, job, refusal = std::move(refusal)](const Result<>& fresh) {
-    if (!fresh || cluster_.catalog()->version == job->catalog->version) return finish(job, std::unexpected(refusal));
+    // A change of columns reaches the partitions before the catalog shows it.
+    const bool is_news = cluster_.catalog()->version != job->catalog->version || refusal.reason == kColumnsNewer;
+    // By other names, the rows that were stored could go to other partitions as well.
+    const TableInfo* const now = job->find_in(*cluster_.catalog());
+    const bool reads_otherwise = job->cut_short && now != nullptr && now->id == job->table().id &&
+                                 now->schema.names_version != job->table().schema.names_version;
+    if (!fresh || !is_news || reads_otherwise) return finish(job, std::unexpected(refusal));
     TH_PROBE("ingest.below_floor");
     job->confirmed = true;
     look_up(job);
@@ -462,6 +491,9 @@ void Ingest::finish_if_current(const JobPtr& job, Result<WriteOutcome> outcome) 
       TH_PROBE("ingest.stale_catalog");
       return look_up(job);
     }
+    const TableInfo* const listed = job->find_in(*cluster_.catalog());
+    if (fresh && listed != nullptr && !outcome && outcome.error().code == Code::not_found)
+      fresh = cluster_.await_recall(listed->id);
     finish(job, fresh ? outcome : std::unexpected(fresh.error()));
   });
 }

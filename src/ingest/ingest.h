@@ -39,7 +39,8 @@ class Ingest {
   Result<> hold(Job& job, std::size_t size_bytes);
   void release(Job& job);
   void look_up(const JobPtr& job);
-  void await_swap(const JobPtr& job);
+  // Looks the table up again in a moment, unless the job has waited long enough.
+  void await_table_job(const JobPtr& job, Duration patience, Error refusal);
   void check_marks(const JobPtr& job);
   void check_source(const JobPtr& job);
   void parse(const JobPtr& job);
@@ -52,6 +53,9 @@ class Ingest {
   void ask_for_old_claim(const JobPtr& job);
   void claim(const JobPtr& job);
   void recall(const JobPtr& job);
+  // Gives the first answer of a keyed write that all its partitions have stored, and otherwise runs `unstored`.
+  void unless_stored(const JobPtr& job, Task unstored);
+  void cancel_replacement(const JobPtr& job, AbandonStage abandon);
   void commit(const JobPtr& job);
   void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
   void name_rows(const JobPtr& job, const Result<WriteOutcome>& total);

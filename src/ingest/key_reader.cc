@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 
+#include "catalog/staging.h"
 #include "ingest/formats/cell_text.h"
 #include "ingest/ingest.h"
 #include "ingest/read/stored_rows.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr std::size_t kMostReplyBytes = 32_MiB;
 constexpr Duration kRefreshPatience = 500ms;
 constexpr Duration kAskPatience = 2s;
+constexpr Duration kSwapPollGap = 5ms;
 
 // Keeps the rows that come first in the table's order and fit in a reply, out of any number in any order.
 class FirstRows {
@@ -96,6 +98,14 @@ void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Du
   cluster_.refresh(std::min(timeout / 2, kRefreshPatience), [this, table = std::move(table), key = std::move(key),
                                                              limit, deadline, dropped, given_up = std::move(given_up),
                                                              done = std::move(done)](Result<> fresh) mutable {
+    if (is_swapping(*cluster_.catalog(), table)) {
+      const Duration left = deadline - env_.loop.now() - kSwapPollGap;
+      if (left <= 0us || (given_up && *given_up)) return done(still_swapping(table));
+      env_.loop.start_timer(kSwapPollGap, [=, this, done = std::move(done)]() mutable {
+        read(table, key, limit, left, given_up, std::move(done), dropped);
+      });
+      return;
+    }
     // Without a leader for the catalog, the copy that is here serves. It cannot tell that a name has no table now,
     // or that a key does not fit it.
     Done<KeyRows> answer = [fresh = std::move(fresh), done = std::move(done)](Result<KeyRows> rows) mutable {
@@ -106,7 +116,10 @@ void KeyReader::read(std::string table, std::string key, std::uint32_t limit, Du
     if (found == nullptr) return answer(no_such_table(table));
     Result<PartitionKey> parsed = parse_partition_key(found->schema, key, catalog.partitions);
     if (!parsed) return answer(std::unexpected(std::move(parsed).error()));
-    if (found->id == dropped) return answer(no_such_table(table));
+    if (found->id == dropped) {
+      const Result<> is_final = cluster_.await_recall(dropped);
+      return answer(is_final ? no_such_table(table) : std::unexpected(is_final.error()));
+    }
     // A swap may give the name to another table meanwhile.
     auto follow_swap = [=, this, id = found->id, answer = std::move(answer)](Result<KeyRows> rows) mutable {
       if (rows || rows.error().code != Code::not_found) return answer(std::move(rows));

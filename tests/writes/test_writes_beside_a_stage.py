@@ -180,6 +180,48 @@ def test_an_overtaken_piece_is_sent_again_under_its_key_and_counted_once(cluster
     assert piece(range(1, 60), 30, "slow").ok() == {"inserted": 59, "duplicates": 0}
 
 
+@pytest.mark.parametrize("swaps", [1, 2])
+def test_a_write_that_a_swap_finds_stored_in_part_is_stored_whole_by_its_repeat(cluster: Cluster, swaps: int) -> None:
+    table = Table(cluster)
+
+    def piece(keys: Any, turn: int, key: str) -> Response:
+        return table.send(f"rows?on_conflict=replace&turn={turn}", keys, tallyhost_losses="0", idempotency_key=key)
+
+    for swap in range(swaps):
+        piece([0], 20, f"rival {swap}").ok()
+        assert refusal(piece(range(1, 60), 10, "cut")) == (409, "overtaken")
+        assert 1 < len(table.keys()) < 60
+        table.replace_with([100])
+    first = piece(range(1, 60), 30, "cut").ok()
+    assert (first["inserted"], table.keys()) == (59, [*range(1, 60), 100])
+    table.replace_with([101])
+    assert (piece(range(1, 60), 30, "cut").ok(), table.keys()) == (first, [101])
+
+
+def test_the_repeat_of_a_delete_leaves_a_stage_alone(cluster: Cluster) -> None:
+    table = Table(cluster)
+    table.send("rows", [1, 2, 3]).ok()
+
+    def delete() -> list[Any]:
+        by_key = cluster.retrying("DELETE", f"{table.path}/rows?key=2", headers={"Idempotency-Key": "key"})
+        return [table.send("deletions", [1], idempotency_key="row").ok(), by_key.ok()]
+
+    first, stage = delete(), table.begin()
+    assert delete() == first
+    table.swap(stage).ok()
+
+
+@pytest.mark.xfail(strict=True, reason="a stage cannot keep out the deleted rows that its load has yet to send")
+def test_a_replacement_outlasts_a_delete(cluster: Cluster) -> None:
+    table = Table(cluster)
+    table.send("rows", [1, 2]).ok()
+    stage = table.begin()
+    table.send("deletions", [1]).ok()
+    table.send("rows", [1, 2], version=2, tallyhost_table_id=stage).ok()
+    table.swap(stage).ok()
+    assert table.keys() == [2]
+
+
 def test_writes_that_race_a_replacement_are_refused_or_kept(cluster: Cluster) -> None:
     """Only those from before the stage opened are replaced. None gets an error that asks for a retry."""
     table, is_open, numbers = Table(cluster), threading.Event(), itertools.count(1)

@@ -25,7 +25,7 @@ Result<RowTest> RowTest::bind(const Condition& condition, const rows::Shape& sha
       windows.back() = step.kind == all ? windows.back() & last : windows.back() | last;
       continue;
     }
-    if (step.position >= shape.columns()) return malformed();
+    if (step.position >= shape.columns() || shape.is_hole(step.position)) return malformed();
     TH_TRY(check_filter(shape.schema.columns[step.position], step.compare, step.values));
     const auto range = prepared.test.emplace(shape, step.position, step.compare, step.values).range();
     if (step.negated) prepared.has_value.emplace(shape, step.position, abi::Compare::not_null, abi::Values());

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "partition/test_rig.h"
+#include "rows/column/history.h"
 
 namespace th {
 namespace {
@@ -68,6 +69,20 @@ TEST_F(RowPageTest, GivesEachLiveRowOfOldBlocksNewBlocksAndMemory) {
   EXPECT_EQ(read({not_two, {test, 1, abi::Compare::is_null}, {any}}), (Found{{0, false}, {1, false}, {5, true}}));
   for (const Condition& malformed : std::vector<Condition>{{{all}}, {not_two, not_two}, {{test, 2}}, {{test, 0}}})
     EXPECT_EQ(page(malformed).error().code, Code::bad_request);
+}
+
+TEST_F(RowPageTest, ADroppedColumnCannotBeSearched) {
+  schema_.columns.push_back({.id = ColumnId(2), .name = "salary", .nullable = true});
+  ASSERT_TRUE(replica_.apply(PutTable{kTable, 2, schema_}));
+  insert(0, 4);
+  Column& salary = schema_.columns.back();
+  salary.past.set(kColumnsLevel, {former_of(salary, 2)});
+  salary.name.clear();
+  ASSERT_TRUE(replica_.apply(PutTable{kTable, 3, schema_}));
+  PageQuestion question{2, {{ConditionStep::Kind::test, 1, abi::Compare::eq, std::vector<std::int64_t>{2}}}};
+  question.known_change.set(kColumnsLevel, last_change(schema_));
+  const Result<RowPage> found = read_row_page(*replica_.partition().version()->find(kTable), question);
+  EXPECT_EQ(found ? "" : found.error().reason, "bad_condition");
 }
 
 }  // namespace

@@ -56,6 +56,7 @@ ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const S
   share.ends_in_transaction.set(catalog.level, *request.transaction_step == TransactionStep::goes_on);
   share.whole_through.set(catalog.level, last_commit_of(request));
   share.erased.set(catalog.level, erased_rows_of(table, sender));
+  share.unconfirmed_version.set(catalog.level, table.version);
   return share;
 }
 

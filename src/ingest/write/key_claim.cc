@@ -8,8 +8,10 @@
 
 namespace th {
 
-KeyNote note_of(const TableInfo& table, TableId home) {
-  return {home, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by};
+KeyNote note_of(const TableInfo& table, TableId home, Level level) {
+  KeyNote note{home, table.version, static_cast<std::uint32_t>(table.schema.columns.size()), table.schema.version_by};
+  note.generation.set(level, table.id);
+  return note;
 }
 
 TableInfo table_as_noted(TableInfo table, const KeyNote& note) {
@@ -40,8 +42,10 @@ GroupId home_of(const WriteId& id, std::uint32_t partitions) {
   return group_of(partition_for(spread, partitions));
 }
 
-Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions) {
-  return {home_of(id, partitions), encode(PartitionCommand(ClaimKey{id, table, note ? encode(*note) : Bytes()}))};
+Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions,
+                   Since<4, std::uint64_t> unconfirmed_version) {
+  return {home_of(id, partitions),
+          encode(PartitionCommand(ClaimKey{id, table, note ? encode(*note) : Bytes(), unconfirmed_version}))};
 }
 
 Result<std::optional<KeyNote>> decode_claim(const Result<Bytes>& outcome) {

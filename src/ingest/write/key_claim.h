@@ -35,10 +35,11 @@ struct KeyNote {
   ColumnId version_by;
   std::optional<SourceVerdict> source;
   std::optional<FormerShares> former;
+  Since<4, TableId> generation;  // The id that the table had, which alone takes shares under this key.
 };
 
 // `home` is the generation of the table to which the key belongs.
-KeyNote note_of(const TableInfo& table, TableId home);
+KeyNote note_of(const TableInfo& table, TableId home, Level level);
 // The table as it was when the note was made. The note must be of that table, and not of a later version.
 TableInfo table_as_noted(TableInfo table, const KeyNote& note);
 
@@ -49,7 +50,8 @@ WriteId salted(WriteId id, std::uint64_t salt);
 // The partition that keeps this id's claim.
 GroupId home_of(const WriteId& id, std::uint32_t partitions);
 // Without a note it only asks for the first one.
-Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions);
+Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions,
+                   Since<4, std::uint64_t> unconfirmed_version = {});
 // The first note, if there is one.
 Result<std::optional<KeyNote>> decode_claim(const Result<Bytes>& outcome);
 

@@ -124,6 +124,12 @@ WriteId Write::key_in(TableId table) const {
   return id;
 }
 
+Since<4, std::uint64_t> Write::unconfirmed_version() const {
+  Since<4, std::uint64_t> version;
+  if (!is_confirmed_) version.set(level_, table_->version);
+  return version;
+}
+
 void Write::derive_id() {
   id_ = unkeyed_;
   // A partition that stored its share in a table that has since been dropped must not pass over it in the next one.
@@ -140,6 +146,7 @@ void Write::derive_id() {
   set_id(name_claim_, sha256(fmt::format("name {} {} {} {}", request_.principal, request_.table, fingerprint, key)));
 
   id_ = key_in(home_of_key());
+  if (replaced_generation_) set_id(id_, sha256(encode(id_.id) + encode(replaced_generation_)));
   id_.fingerprint = old_fingerprint_ ? old_fingerprint() : fingerprint;
   key_claim_ = claim_of(id_);
   // Partitions forget a key at different times, so only the claim may refuse its next use.
@@ -194,6 +201,7 @@ void Write::start_over() {
   trusted_ = old_claim_seen_ = false;
   options_.old_columns = 0;
   passed_through_ = 0;
+  replaced_generation_ = {};
   former_total_ = {};
   formerly_applied_.clear();
 }
@@ -221,6 +229,8 @@ PartitionCommand Write::complete(Command command) const {
     command.version_by = table_->schema.version_by;
     command.known_columns = known_columns();
     command.names_version = table_->schema.names_version;
+    // The claim of a key decides for all its shares, whenever they come.
+    if (!request_.idempotency_key) command.unconfirmed_version = unconfirmed_version();
   }
   if constexpr (std::is_same_v<Command, DeleteRows>) {
     command.catalog_version.set(level_, catalog_version_);
@@ -349,8 +359,8 @@ Result<std::vector<Proposal>> Write::split_key(const Limits& limits) {
 }
 
 std::vector<Proposal> Write::claims(bool only_look) const {
-  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_, home_of_key()));
-  std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_)};
+  const std::optional<KeyNote> note = only_look ? std::nullopt : std::optional(note_of(*table_, home_of_key(), level_));
+  std::vector<Proposal> claims{claim_key(key_claim_, table_->id, note, partitions_, unconfirmed_version())};
   // Earlier releases claimed a key with a write of no rows.
   if (old_fingerprint_)
     claims.front().command = encode(

@@ -67,8 +67,16 @@ class Write {
   void trust_body() { trusted_ = true; }
   // Forgets all that the partitions have said of it, as the table is another.
   void start_over();
-  // Names the catalog in which the table was found open. See RaiseTableFloor.
-  void go_by(const Catalog& catalog) {
+  // For a repeat that was not stored whole in this generation of its table, which a swap has since replaced. It
+  // becomes another write, under a key that every later repeat derives in the same way.
+  void start_over_after(TableId generation) {
+    start_over();
+    replaced_generation_ = generation;
+  }
+  // Names the catalog in which the table was found open, and whether that has been current since the request came. See
+  // RaiseTableFloor and WriteRows::unconfirmed_version.
+  void go_by(const Catalog& catalog, bool is_confirmed = false) {
+    is_confirmed_ = is_confirmed;
     catalog_version_ = catalog.version;
     level_ = catalog.level;
   }
@@ -92,6 +100,8 @@ class Write {
 
   // For a write that its table refuses by now. These take the place of split()'s commands, and change nothing.
   std::vector<Proposal> repeats() const;
+  // How many of them say that they have not had their share. With none, total() of these outcomes is the first answer.
+  static std::size_t count_unstored(const std::vector<Result<Bytes>>& outcomes);
   // The first answer, if all of them remember theirs.
   Result<WriteOutcome> repeated(const std::vector<Result<Bytes>>& outcomes, Error refusal);
 
@@ -115,6 +125,7 @@ class Write {
   Result<> seek_old_claim();
   std::uint64_t old_fingerprint() const;
   WriteId key_in(TableId table) const;
+  Since<4, std::uint64_t> unconfirmed_version() const;
   // The table to which the key belongs. It outlasts a swap, unless the request names one generation.
   TableId home_of_key() const { return request_.table_id ? table_->id : table_->first_generation(); }
   bool destroys() const {
@@ -150,6 +161,8 @@ class Write {
 
   const TableInfo* table_ = nullptr;
   TableId former_table_;
+  TableId replaced_generation_;
+  bool is_confirmed_ = false;
   std::uint32_t partitions_ = 0;
   std::uint64_t catalog_version_ = 0;
   Level level_ = kFirstLevel;

@@ -107,12 +107,16 @@ std::vector<Proposal> Write::repeats() const {
   return questions;
 }
 
-Result<WriteOutcome> Write::repeated(const std::vector<Result<Bytes>>& outcomes, Error refusal) {
+std::size_t Write::count_unstored(const std::vector<Result<Bytes>>& outcomes) {
   const Bytes unknown = encode(Result<Bytes>());
-  const auto unstored = std::ranges::count_if(outcomes, [&](const auto& one) { return one && *one == unknown; });
+  return std::ranges::count_if(outcomes, [&](const auto& one) { return one && *one == unknown; });
+}
+
+Result<WriteOutcome> Write::repeated(const std::vector<Result<Bytes>>& outcomes, Error refusal) {
+  const std::size_t unstored = count_unstored(outcomes);
   if (unstored == 0) return total(outcomes);
-  if (unstored < std::ssize(outcomes))
-    refusal.detail += ". An earlier try of this request may have stored a part of it; a repeat stores only the rest";
+  if (unstored < outcomes.size())
+    refusal.detail += ". An earlier try of this request may have stored a part of it; a repeat completes it";
   return std::unexpected(std::move(refusal));
 }
 
