@@ -66,6 +66,7 @@ void Execution::start() {
 
 void Execution::resolve(bool catalog_is_fresh) {
   scope_.catalog = parts_.cluster.catalog();
+  trusts_catalog_ = catalog_is_fresh;
   if (const Result<> whole = check_whole(*scope_.catalog); !whole) return refuse(whole.error());
   if (const Result<> fit = check_role(); !fit) {
     if (catalog_is_fresh || fit.error().retryable()) return finish(std::unexpected(fit.error()));
@@ -96,6 +97,27 @@ void Execution::resolve_afresh() {
   parts_.cluster.refresh(allowance().time_left, guarded([this](Result<> refreshed) {
                            refreshed ? resolve(true) : refuse(std::move(refreshed).error());
                          }));
+}
+
+bool Execution::is_unchecked_query() const {
+  if (!scope_.is_query || trusts_catalog_) return false;
+  const auto is_visited = [this](const std::string& table) { return contains(visited_tables_, table); };
+  return !plan_.round || plan_.round->reads_catalog() || !std::ranges::all_of(scope_.version->tables, is_visited);
+}
+
+void Execution::confirm_tables(Task then) {
+  doing_ = "confirming its catalog";
+  auto refreshed = guarded([this, then = std::move(then)](Result<> fresh) mutable {
+    if (!fresh) return refuse(std::move(fresh).error());
+    trusts_catalog_ = true;
+    const auto is_same = [](const auto& left, const auto& right) {
+      return left.second.id == right.second.id && left.second.version == right.second.version;
+    };
+    const Catalog& now = *parts_.cluster.catalog();
+    if (&now == scope_.catalog.get() || std::ranges::equal(now.tables, scope_.catalog->tables, is_same)) return then();
+    start_over(/*catalog_is_fresh=*/true);
+  });
+  parts_.cluster.refresh(allowance().time_left, std::move(refreshed));
 }
 
 // Only a primary may publish a key's result.
@@ -140,7 +162,7 @@ void Execution::run_handler() {
     }
     if (setup_.call.key && results) handled.stored = results->find(*setup_.call.key, &handled.looked_at);
     if (handled.stored && !*handled.stored) {
-      handled.next = scope_.is_query ? start_query(allowed) : bind(scope_, ask_handler(allowed));
+      handled.next = scope_.is_query ? start_query(allowed, handled.names_tables) : bind(scope_, ask_handler(allowed));
     }
     return handled;
   };
@@ -148,6 +170,7 @@ void Execution::run_handler() {
     outcome_.timing.handle_us = lap();
     if (!handled.stored || *handled.stored) return replay();
     key_free_at_ = handled.looked_at;
+    if (!handled.names_tables) trusts_catalog_ = true;
     follow(std::move(handled.next));
   });
 }
@@ -158,14 +181,16 @@ Result<abi::Decision> Execution::ask_handler(const Allowance& allowed) const {
   return scope_.program->handle(scope_.route, setup_.call.request.request, allowed);
 }
 
-Result<Execution::Next> Execution::start_query(const Allowance& allowed) const {
+Result<Execution::Next> Execution::start_query(const Allowance& allowed, bool& names_tables) const {
   const abi::Request& request = setup_.call.request.request;
   const std::optional<pgwire::Inquiry> inquiry = TH_TRY(pgwire::inquiry_of(request));
   const query::Question question =
       inquiry ? pgwire::question_of(*inquiry, request) : TH_TRY(query::question_of(request));
   if (inquiry && inquiry->only_describes)
     return Unkept{pgwire::render(TH_TRY(query::describe(question, scope_.catalog))), /*has_id=*/false};
-  return bind_step(TH_TRY(query::Round::start(question, scope_.catalog, allowed)), allowed);
+  query::Step step = TH_TRY(query::Round::start(question, scope_.catalog, allowed));
+  if (const auto* const answer = std::get_if<query::Answer>(&step)) names_tables = answer->names_tables;
+  return bind_step(std::move(step), allowed);
 }
 
 Result<Execution::Next> Execution::bind_step(query::Step step, const Allowance& allowed) const {
@@ -248,6 +273,8 @@ Result<Execution::Next> Execution::bind(const CallScope& scope, Result<abi::Deci
 
 void Execution::follow(Result<Next> next) {
   if (!next) return refuse(std::move(next).error());
+  if (!std::holds_alternative<BoundPlan>(*next) && is_unchecked_query())
+    return confirm_tables([this, next = std::move(next)]() mutable { follow(std::move(next)); });
   if (auto* response = std::get_if<abi::Response>(&*next)) return answer(std::move(*response));
   if (auto* rows = std::get_if<Unkept>(&*next)) {
     if (Result<> room = body_lease_.adopt(rows->response.body.size()); !room) return refuse(std::move(room).error());
@@ -304,6 +331,8 @@ void Execution::start_over(bool catalog_is_fresh) {
   unpin();
   doing_ = "starting over";
   plans_ = 0;
+  plan_ = {};
+  visited_tables_.clear();
   receipt_.clear();
   reduced_.reset();
   scope_ = {};
@@ -420,6 +449,12 @@ void Execution::start_over_if_swapped(Error error) {
       const bool is_behind = scope_.catalog->is_standby() || error.reason == kColumnsChanged;
       if (is_behind && std::ranges::all_of(scope_.version->tables, is_listed))
         return void(env_.loop.start_timer(4 * kSwapPollGap, guarded([this, error] { start_over_if_swapped(error); })));
+      Result<> is_final;
+      for (const std::string& name : scope_.version->tables) {
+        if (is_listed(name)) is_final = parts_.cluster.await_recall(parts_.cluster.catalog()->find_table(name)->id);
+      }
+      if (!is_final && std::ranges::all_of(scope_.version->tables, is_listed)) return refuse(is_final.error());
+      trusts_catalog_ = true;
       return refuse(with_advice_after_a_rescue(std::move(error), *parts_.cluster.catalog(), scope_.version->tables));
     }
     TH_PROBE("call_started_over_after_a_swap");
@@ -492,6 +527,10 @@ void Execution::account_for_plan(Duration reducing) {
   timing.reduce_us += reduce_us;
   timing.merge_us += merge_us;
   std::uint32_t worked_us = 0;
+  if (plan_.round && !plan_.targets.partitions.empty()) {
+    for (const abi::Input& input : scope_.program->manifest().stages[plan_.stage].inputs)
+      visited_tables_.push_back(input.table);
+  }
   timing.asked_all |= plan_.targets.partitions.size() == scope_.catalog->partitions;
   timing.network_bytes += scatter_->network_bytes() + gather_->network_bytes();
   for (const Scatter::Part& part : scatter_->parts()) {
@@ -627,6 +666,12 @@ void Execution::refuse(Error error) {
   if (plan_.round && scatter_ && plan_.round->has_other_plan(error)) return take_other_plan(error);
   if (plan_.round && scatter_) error = plan_.round->with_advice(std::move(error));
   if (error.retryable()) return finish(std::unexpected(std::move(error)));
+  const bool is_about_a_table = error.reason == "bad_plan" || error.reason == "table_missing";
+  if (is_unchecked_query() || (is_about_a_table && !trusts_catalog_)) {
+    gather_.reset();
+    scatter_.reset();
+    return confirm_tables([this, error = std::move(error)]() mutable { refuse(std::move(error)); });
+  }
   doing_ = "checking for an earlier result";
   confirm([this, error = std::move(error)](std::shared_ptr<const ResultStore> results) {
     setup_.call.key ? look_up(std::move(results), error) : finish(std::unexpected(error));

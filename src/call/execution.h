@@ -35,6 +35,8 @@ struct CallParts {
 //
 // All its plans read the tables of one catalog, and one version of each partition. If a swap drops one of those tables
 // meanwhile, or a version is lost, it starts again from the route.
+// Only the partitions tell it of a swap, so an outcome that rests on a table which it has not read needs a fresh
+// catalog.
 //
 // It keeps itself alive until its deadline at the latest. Loop thread only.
 class Execution : public std::enable_shared_from_this<Execution> {
@@ -77,15 +79,20 @@ class Execution : public std::enable_shared_from_this<Execution> {
     LogIndex looked_at;     // It saw at least the entries up to this one.
     Result<Next> next;
     Duration took{};
+    bool names_tables = true;  // Otherwise it is a query whose answer no table can change.
   };
 
   void resolve(bool catalog_is_fresh);
   void resolve_afresh();
+  // Whether a query's answer or refusal may rest on what no partition has checked of this node's catalog.
+  bool is_unchecked_query() const;
+  // Goes on if a fresh catalog has the same tables, and otherwise starts again from the route.
+  void confirm_tables(Task then);
   Result<> check_role();
   void match(std::shared_ptr<const Program> program);
   void begin(std::string route, std::uint32_t number, const abi::Budget& asked);
   void run_handler();
-  Result<Next> start_query(const Allowance& allowed) const;
+  Result<Next> start_query(const Allowance& allowed, bool& names_tables) const;
   Result<Next> bind_step(query::Step step, const Allowance& allowed) const;
   Result<Next> run_reducer(std::uint32_t stage, const query::Round* round, const abi::Reduction& input,
                            const Allowance& allowed) const;
@@ -151,6 +158,8 @@ class Execution : public std::enable_shared_from_this<Execution> {
   Instant lap_start_;
   Loop::TimerId deadline_timer_ = 0;
 
+  bool trusts_catalog_ = false;              // Its tables have been current since the call came, or do not matter.
+  std::vector<std::string> visited_tables_;  // Those that a query's stages have read in some partition.
   std::uint32_t plans_ = 0;
   BoundPlan plan_;
   Scatter::Grouping grouping_ = Scatter::Grouping::stand_ins_apart;

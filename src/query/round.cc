@@ -185,6 +185,8 @@ Result<Step> Round::resume(std::string_view partial, const Allowance& allowance)
   return advance(std::move(progress), work);
 }
 
+bool Round::reads_catalog() const { return !progress_->asked->memory.empty(); }
+
 bool Round::is_crowded(const Error& error) const {
   const auto& stage = std::get<StagePlan>(stage_->plan);
   return is_too_much(error) && stage.is_joined && !contains(progress_->crowded, stage.rows.table);
@@ -240,7 +242,8 @@ Result<Step> Round::advance(Progress progress, Work& work) {
     Relation rows = TH_TRY(execute(std::exchange(progress.tree, {}), progress.stages, work));
     if (progress.whole) {
       for (const auto& column : rows.columns) TH_TRY(check_values(*column));
-      return Answer{std::move(progress.whole->headings), std::move(rows), progress.whole->lists_rows};
+      return Answer{std::move(progress.whole->headings), std::move(rows), progress.whole->lists_rows,
+                    !progress.asked->tables.empty() || !progress.asked->memory.empty()};
     }
     progress.size_bytes += rows.size_bytes();
     progress.known.push_back(std::move(rows));

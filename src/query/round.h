@@ -50,6 +50,8 @@ class Round {
   bool is_last() const { return is_last_; }
   // Both of its hashes are that of the stage's function. Its tables are all that the statement names.
   const ServiceVersion& version() const { return version_; }
+  // Whether it also names a table of the catalog, such as information_schema.columns.
+  bool reads_catalog() const;
   const std::shared_ptr<const Program>& program() const { return program_; }
   const abi::Plan& plan() const { return std::get<StagePlan>(stage_->plan).plan; }
 

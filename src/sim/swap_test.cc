@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "catalog/staging.h"
 #include "partition/commands.h"
 #include "sim/nemesis.h"
 #include "sim/test_script.h"
@@ -199,6 +200,82 @@ TEST_P(Swapping, NoCallSeesTheOldRowsAfterOneSawTheNew) {
     world.run_for(turn < 30 ? 50ms : 200ms);
   }
   EXPECT_EQ(replacer.seen(), 1);
+}
+
+TEST_P(Swapping, NoReadOfAKeySeesTheNewRowsWhileTheOldCanBeRead) {
+  replacer.create();
+  const std::string path = replacer.fill_stage().value();
+  const TableId old = bed.node(kGateway)->cluster().catalog()->tables.at("t").id;
+  const std::string stage_id = path.substr(path.rfind('/') + 1);
+  DropTable dropping{old};
+  dropping.successor.set(kStagingLevel, TableId(std::stoul(stage_id)));
+  dropping.first_generation.set(kStagingLevel, old);
+  drop("drops", [command = encode(PartitionCommand(dropping))](const fake::Packet& it) {
+    return is<cluster::Propose>(it) && it.bytes.contains(command);
+  });
+  bed.send(kGateway, {"POST", path + "/swap"}, 10s, [](const Reply& /*reply*/) {});
+  world.run_for(1s);
+  ASSERT_TRUE(is_swapping(*bed.node(kGateway)->cluster().catalog(), "t"));
+  const HttpRequest read{"GET", "/v1/tables/t/rows?key=0"};
+  EXPECT_TRUE(is_retryable(bed.fetch(kGateway, read, 1s)));
+  EXPECT_TRUE(
+      is_retryable(bed.fetch(kGateway, {"POST", "/v1/tables/t/pages", {{"tallyhost-table-id", stage_id}}}, 1s)));
+  lift("drops");
+  world.run_for(10s);
+  EXPECT_THAT(bed.fetch(kGateway, read, 5s)->body, testing::HasSubstr(R"("generation":1)"));
+}
+
+// Until then, a node that has not heard of the stage takes writes, which the swap would undo.
+TEST_P(Swapping, NoClientIsToldOfAReplacementBeforeItsFenceStands) {
+  replacer.create();
+  const auto& catalog = bed.node(kGateway)->cluster().catalog();
+  drop("fences", [&](const fake::Packet& it) {
+    const Catalog& leaders = *bed.node(bed.leader(kCatalogGroup))->cluster().catalog();
+    return is<cluster::Propose>(it) && leaders.stage_of("t") != nullptr && it.from == bed.leader(kCatalogGroup);
+  });
+  bed.send(kGateway, {"POST", "/v1/tables/t/stages", {{"tallyhost-table-version", "1"}}}, 10s, [](const Reply&) {});
+  ASSERT_TRUE(world.run_until([&] { return catalog->stage_of("t") != nullptr; }, 5s));
+  const HttpRequest insert{
+      "POST", "/v1/tables/t/rows", {{"content-type", "application/json"}}, R"([{"id": 99, "generation": 0}])"};
+  const auto is_listed = [&] {
+    return !Json::parse(bed.fetch(kGateway, {"GET", "/v1/cluster"}, 5s)->body)["guarded_tables"].empty();
+  };
+  EXPECT_TRUE(is_retryable(bed.fetch(kGateway, insert, 500ms)));
+  EXPECT_FALSE(is_listed());
+  lift("fences");
+  ASSERT_TRUE(world.run_until([&] { return catalog->table_jobs.empty(); }, 15s));
+  EXPECT_THAT(bed.fetch(kGateway, insert, 5s)->body, testing::HasSubstr("being_replaced"));
+  EXPECT_TRUE(is_listed());
+}
+
+// None of these asks a partition about the table, which would tell of the swap.
+TEST_P(Swapping, ACoordinatorThatMissedANewSchemaDoesNotGoByTheOld) {
+  replacer.create();
+  drop("sweeps", [](const fake::Packet& it) { return is_gateway(it.to) && is<cluster::Sweep>(it); });
+  const auto ask = [&](const std::string& sql) {
+    const HttpRequest request{"POST", "/v1/query", {{"content-type", "application/json"}}, Json{{"sql", sql}}.dump()};
+    const Reply reply = bed.fetch(kGateway, request, 5s);
+    return reply && reply->status == 200 ? Json::parse(reply->body)["rows"][0]["n"] : Json();
+  };
+  const NodeId host(kShape.nodes);
+  Json schema = Json::parse(bed.fetch(host, {"GET", "/v1/tables/t"}, 5s)->body);
+  for (int version = 1; const auto& [sql, expected] : std::vector<std::pair<std::string, int>>{
+                            {"select count(*) as n from t where generation is null", 1},
+                            {"select count(c2) as n from t", 0},
+                            {"select count(*) as n from information_schema.columns where table_name = 't'", 5}}) {
+    schema["columns"][1]["nullable"] = true;
+    schema["columns"].push_back({{"name", fmt::format("c{}", version)}, {"type", "int64"}, {"nullable", true}});
+    HttpRequest begin{"POST", "/v1/tables/t/stages", {{"tallyhost-table-version", std::to_string(version++)}}};
+    begin.body = schema.dump();
+    const std::string id = Json::parse(bed.fetch(host, begin, 10s)->body)["stage"].dump();
+    const HttpRequest fill{"POST",
+                           "/v1/tables/t/rows",
+                           {{"content-type", "application/json"}, {"tallyhost-table-id", id}},
+                           R"([{"id": 1}])"};
+    ASSERT_THAT(*bed.fetch(host, fill, 10s), HasStatus(200));
+    ASSERT_THAT(*bed.fetch(host, {"POST", "/v1/tables/t/stages/" + id + "/swap"}, 10s), HasStatus(200));
+    EXPECT_EQ(ask(sql), expected) << sql;
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Swapping, kScriptSeeds);

@@ -25,7 +25,8 @@ struct Heading {
 struct Answer {
   std::vector<Heading> headings;
   Relation rows;
-  bool lists_rows = false;  // It copies rows of a table, and does not only add them up.
+  bool lists_rows = false;   // It copies rows of a table, and does not only add them up.
+  bool names_tables = true;  // Of users or of the catalog.
 };
 
 // An error if an answer of so many bytes passes its cap.
