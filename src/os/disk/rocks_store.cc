@@ -101,9 +101,11 @@ rocksdb::Status add_erasure(rocksdb::WriteBatch& batch, rocksdb::Slice from, roc
   return status.ok() ? add_erasure(batch, from.ToString() + '\0', to) : status;
 }
 
-// Unflushed writes need room that no one has measured, so with a small reserve there are fewer of them.
+// Unflushed writes need room that no one has measured, so with a small reserve there are fewer of them. A flush that
+// has fallen behind joins all eight buffers in one file, which must fit half of the reserve, with a margin, to be
+// rewritten.
 std::uint64_t write_buffer_bytes(const Limits& limits) {
-  return std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 16, 1_MiB, 16_MiB);
+  return std::clamp<std::uint64_t>(limits.disk_reserve_bytes / 24, 1_MiB, 16_MiB);
 }
 
 // A new key may be looked for in any file, and 30 days at 2,000 calls/s make 3,000. Opening one reads its index again.

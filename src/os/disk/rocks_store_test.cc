@@ -5,6 +5,7 @@
 #include <sys/mount.h>
 
 #include <fstream>
+#include <latch>
 #include <random>
 #include <thread>
 
@@ -272,6 +273,27 @@ TEST_F(RocksOnSmallDisk, C2_RoomComesBackWithLessFreeThanIsAlive) {
   reopen();
   EXPECT_EQ(keys().size(), 500);
   for (int key = 500; key < 1000; ++key) ASSERT_EQ(store->get(name_of(key)).value(), noise(key));
+}
+
+TEST_F(RocksOnSmallDisk, C2_AFileOfJoinedBuffersIsRewrittenInHalfOfTheReserve) {
+  ASSERT_EQ(mount("tmpfs", folder.path().c_str(), "tmpfs", MS_REMOUNT, "size=64m"), 0);
+  limits.disk_reserve_bytes = 48_MiB;
+  constexpr int kKeys = 1100;
+  ASSERT_TRUE(store->write({{"a", "opens it"}}));
+  std::latch held(1);
+  const auto hold = [](void* latch) { static_cast<std::latch*>(latch)->wait(); };
+  rocksdb::Env::Default()->Schedule(hold, &held, rocksdb::Env::HIGH);
+  std::atomic<int> written = 0;
+  std::jthread writer([&] {
+    for (; written < kKeys; ++written) EXPECT_TRUE(store->write({{name_of(written * 37 % kKeys), noise(written)}}));
+  });
+  for (int seen = -1; std::exchange(seen, written) != written;) std::this_thread::sleep_for(500ms);
+  held.count_down();
+  writer.join();
+  ASSERT_TRUE(store->erase_range(name_of(0), name_of(kKeys / 10)) && store->flush());
+  leave_only(24_MiB - 1_MiB / 2);
+  ASSERT_TRUE(store->reclaim(name_of(0), name_of(kKeys / 10)));
+  EXPECT_GT(fs::space(folder.path()).available, 25_MiB);
 }
 
 TEST_F(RocksOnSmallDisk, C2_AnOlderScanDoesNotMakeErasedKeysBeWrittenAgain) {
