@@ -356,6 +356,8 @@ class Client:
         `params` are the values of $1, $2 and so on. It has no key unless you give one, under which its rows are stored.
         Without a deadline it has the longest that the node allows.
         """
+        if isinstance(params, (str, bytes, bytearray, Mapping, set, frozenset)):
+            raise TypeError(f"params must be a list or a tuple, such as (value,), and not a {type(params).__name__}")
         headers = _call_headers(deadline_ms, receipt)
         timeout_s = _QUERY_TIMEOUT_S if deadline_ms is None else deadline_ms / 1000 + _GRACE_S
         body = {"sql": sql, **({"params": list(params)} if params else {})}
