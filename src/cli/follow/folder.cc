@@ -130,7 +130,7 @@ class Folder {
     const auto scanning = std::chrono::ceil<Duration>(Clock::now() - began);
     if (!is_settled) return {};
     TH_TRY(load_due());
-    const auto lags = [](const Watched* file) { return file->is_due || file->rest == Rest::in_doubt; };
+    const auto lags = [](const Watched* file) { return file->is_due || file->rest >= Rest::open_quote; };
     if (std::ranges::none_of(oldest_first_, lags) && !is_stopping()) {
       state_.current_us = began_us;
       state_.copying = false;
@@ -245,8 +245,13 @@ class Folder {
     if (file.is_hashed)
       checked = CheckedFile::check(follower_.table().schema(), reading_, file.path, earlier ? earlier->rows : 0);
     file.is_due = false;
+    if (checked && checked->has_open_quote() && !checked->snapshot().may_go_on()) {
+      checked = fail(Code::bad_request, "unfinished",
+                     "{}: a quote opens and never closes, so the lines after it cannot be told apart. Correct that row",
+                     file.path);
+    }
     file.rest = checked ? rest_of(*checked) : is_being_written(checked) ? Rest::being_written : Rest::nothing;
-    file.look_again = file.rest != Rest::being_written
+    file.look_again = file.rest != Rest::being_written && file.rest != Rest::open_quote
                           ? Clock::time_point::max()
                           : Clock::now() + kReportInterval + kPausesForAScan * (Clock::now() - began);
     if (checked && checked->has_unfinished_end() && !checked->snapshot().may_go_on())
@@ -258,6 +263,7 @@ class Folder {
   }
 
   Rest rest_of(const CheckedFile& file) const {
+    if (file.has_open_quote()) return Rest::open_quote;
     if (!file.has_unfinished_end() || reading_.file.last_line == "skip") return Rest::nothing;
     if (file.snapshot().may_go_on()) return Rest::being_written;
     return file.format() == Format::csv ? Rest::in_doubt : Rest::nothing;

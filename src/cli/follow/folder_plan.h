@@ -31,6 +31,7 @@ FileChange change_between(const Stamp& before, const Stamp& now);
 enum class Rest : std::uint8_t {
   nothing,        // Or only what is known to be no row yet.
   being_written,  // Where order counts, newer files wait for it.
+  open_quote,     // The same, but whole lines wait behind it, so it counts as lag.
   in_doubt,       // A line of CSV without a line end or a writer. Only the user knows whether it is whole.
 };
 

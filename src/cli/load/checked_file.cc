@@ -40,13 +40,15 @@ std::unexpected<Error> CheckedFile::changed() {
 }
 
 // An empty text may be all that a failed export has left, so it is refused unless it is known to stand for no rows.
+bool CheckedFile::is_blank(std::string_view start) const {
+  return start.size() < reading_.piece_bytes() && start.find_first_not_of(" \t\r\n\xef\xbb\xbf") == Bytes::npos;
+}
+
 Result<Bytes> CheckedFile::read_start(Input& input) const {
   Bytes start = TH_TRY(input.text->read(reading_.piece_bytes()));
-  const bool is_blank =
-      start.size() < reading_.piece_bytes() && start.find_first_not_of(" \t\r\n\xef\xbb\xbf") == Bytes::npos;
   const bool may_be =
       reading_.takes_empty || input.parquet || (exports::is_exported(path()) && path().ends_with("-000001.ndjson"));
-  return is_blank && may_be && !passed_ ? Bytes(kNoRows) : start;
+  return is_blank(start) && may_be && !passed_ ? Bytes(kNoRows) : start;
 }
 
 std::size_t Reading::piece_bytes() const { return purpose == Purpose::update ? kUpdatePieceBytes : kPieceBytes; }
@@ -297,6 +299,7 @@ void CheckedFile::describe(SourceRecord& source) const {
 }
 
 Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, End* end) const {
+  if (passed_ && is_blank(start)) return {};  // It ends where it did.
   const std::size_t size_bytes = reading_.piece_bytes();
   Cutter cutter(*schema_, format_, options_, passed_lines_);
   Bytes bytes = std::move(start);
@@ -309,15 +312,19 @@ Result<> CheckedFile::cut(Input& input, Bytes start, Fn<Result<>(Piece)> take, E
   Piece last = cutter.finish(bytes);
   const std::size_t uncut_bytes = last.body.size();
   const bool is_plain = !packed_ && !parquet_;
+  bool quotes_lines = false;
   // A packed text has an end of its own.
   if (is_plain && !reading_.follows) {
     TH_TRY(reading_.file.settle_last_line(path(), format_, last.body));
   } else if (is_plain && (snapshot_->may_go_on() || reading_.file.last_line != "whole")) {
-    last.body.resize(TH_TRY(finished_bytes(*schema_, format_, options_, last.body)));
+    const std::size_t finished = TH_TRY(finished_bytes(*schema_, format_, options_, last.body));
+    quotes_lines = format_ == Format::csv && count_line_ends(std::string_view(last.body).substr(finished)) > 1;
+    last.body.resize(finished);
   }
   if (is_plain && end != nullptr) {
     const Result<End> found = end_of(last, uncut_bytes - last.body.size());
     *end = reading_.follows ? TH_TRY(found) : found.value_or(End{.is_unfinished = uncut_bytes > last.body.size()});
+    end->quotes_lines = quotes_lines;
   }
   return take(std::move(last));
 }

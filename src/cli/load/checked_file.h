@@ -58,6 +58,8 @@ class CheckedFile {
   Result<CheckedFile> check_rest() const;
   bool can_go_on() const { return end_.mark.has_value(); }
   bool has_unfinished_end() const { return end_.is_unfinished; }
+  // Whether that end is a quote that has stayed open over further whole lines, which may be rows.
+  bool has_open_quote() const { return end_.quotes_lines; }
   // Whether --last-line=skip has left a line out.
   bool skips_a_line() const { return end_.is_unfinished && !reading_.follows; }
   bool sifts() const { return reading_.sifts; }
@@ -127,6 +129,7 @@ class CheckedFile {
     std::optional<Snapshot::Mark> mark;
     std::uint64_t lines = 0;  // Before the mark, without those of the opening.
     bool is_unfinished = false;
+    bool quotes_lines = false;
     bool may_split_a_line_end = false;  // It ends in a CR.
     TextSum unpacked;                   // Of a packed text.
   };
@@ -142,6 +145,7 @@ class CheckedFile {
   CheckedFile(const Schema& schema, Reading reading, std::shared_ptr<const Snapshot> snapshot)
       : schema_(&schema), reading_(std::move(reading)), snapshot_(std::move(snapshot)) {}
   static std::unexpected<Error> changed();
+  bool is_blank(std::string_view start) const;
   Result<Bytes> read_start(Input& input) const;
   Result<> sum_bytes();
   Result<> settle_options(const Input& input);

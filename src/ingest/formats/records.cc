@@ -1,6 +1,7 @@
 #include "ingest/formats/records.h"
 
 #include "ingest/formats/bad_input.h"
+#include "ingest/formats/column_names.h"
 #include "ingest/formats/csv_header.h"
 #include "ingest/formats/csv_records.h"
 #include "ingest/formats/encoding.h"
@@ -59,6 +60,21 @@ Result<std::vector<Record>> split_json(std::string_view text, std::uint64_t line
     text.remove_prefix(found.back().text.size());
   }
   return found;
+}
+
+// Whether it names at least half as many columns as the header, but otherwise. The rows after it are then unlike those
+// before.
+bool is_other_header(const Schema& schema, const ReadOptions& options, const CsvHeader& header,
+                     std::string_view record) {
+  CsvRecords records(record, header.delimiter, options.quotes);
+  if (!records.next().value_or(false)) return false;
+  const ColumnNames names(schema);
+  std::vector<std::optional<std::size_t>> columns;
+  for (const CsvField& field : records.fields()) columns.push_back(names.find(field.text));
+  const auto named = [](const auto& all) {
+    return std::ranges::count_if(all, [](auto one) { return one.has_value(); });
+  };
+  return named(columns) > 1 && 2 * named(columns) >= named(header.columns) && columns != header.columns;
 }
 
 // Finds the bad ones by halves.
@@ -121,13 +137,17 @@ class Sieve {
   std::vector<BadRow> bad_;
 };
 
+Result<CsvHeader> header_of(const Schema& schema, const ReadOptions& options, std::string_view text) {
+  const FolderColumns folders = TH_TRY(FolderColumns::open(schema, options));
+  return find_header(folders.relax(as_in_files(options.keys_suffice ? with_optional_values(schema) : schema)), options,
+                     text);
+}
+
 }  // namespace
 
 Result<Opening> find_opening(const Schema& schema, Format format, const ReadOptions& options, std::string_view text) {
   if (format == Format::json) return Opening{is_array(text) ? text.find('[') + 1 : 0};
-  const FolderColumns folders = TH_TRY(FolderColumns::open(schema, options));
-  const CsvHeader header = TH_TRY(find_header(
-      folders.relax(as_in_files(options.keys_suffice ? with_optional_values(schema) : schema)), options, text));
+  const CsvHeader header = TH_TRY(header_of(schema, options, text));
   return Opening{header.end, header.delimiter};
 }
 
@@ -161,7 +181,18 @@ Result<std::vector<BadRow>> sift_rows(const Schema& schema, Format format, const
   Sieve sieve(schema, format, options, header);
   TH_TRY(sieve.sift(
       TH_TRY(format == Format::csv ? split_csv(text, opening, options) : split_json(text, 1 + options.skipped_lines))));
-  return std::move(sieve).finish(body);
+  Bytes kept;
+  std::vector<BadRow> bad_rows = std::move(sieve).finish(kept);
+  const CsvHeader first = format == Format::csv ? TH_TRY(header_of(schema, options, header)) : CsvHeader();
+  for (const BadRow& row : bad_rows) {
+    if (format == Format::csv && is_other_header(as_in_files(schema), options, first, row.text)) {
+      return at_place(row.line, "",
+                      bad_value("this is another header, with other columns or another order; move it and the rows "
+                                "after it into a file of their own"));
+    }
+  }
+  body = std::move(kept);
+  return bad_rows;
 }
 
 }  // namespace th

@@ -24,7 +24,7 @@ struct BadRow {
   std::string text;
 };
 // Takes the rows that cannot be read out of a body. The others keep their lines. It fails for what is no fault of one
-// row: a bad header, a doubt that an option must settle, or quotes that leave open where a row ends.
+// row: a bad header or another one, a doubt that an option must settle, or quotes that leave open where a row ends.
 Result<std::vector<BadRow>> sift_rows(const Schema& schema, Format format, const ReadOptions& options, Bytes& body);
 
 }  // namespace th
