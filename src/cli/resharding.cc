@@ -54,4 +54,21 @@ Result<> Resharding::cut_steps(const archive::GroupSink& sink, unsigned lane, un
   return new_.value().cut(sink, lane, lanes);
 }
 
+Result<std::uint64_t> Resharding::digest(unsigned lanes) const {
+  const auto digest_lane = [this, lanes](unsigned lane) -> Result<std::uint64_t> {
+    std::uint64_t sum = 0;
+    const archive::GroupSink add = [&sum](GroupId group, const Bytes& step) {
+      sum = checksum(step, sum + group.value);
+      return Result<>();
+    };
+    TH_TRY(new_.value().cut(add, lane, lanes));
+    return sum;
+  };
+  std::vector<std::future<Result<std::uint64_t>>> sums;
+  for (unsigned lane = 0; lane < lanes; ++lane) sums.push_back(std::async(std::launch::async, digest_lane, lane));
+  std::uint64_t all = 0;
+  for (auto& sum : sums) all += TH_TRY(sum.get());
+  return all;
+}
+
 }  // namespace th

@@ -14,6 +14,8 @@ class Resharding {
 
   // In place of archive::cut_steps().
   Result<> cut_steps(const archive::GroupSink& sink, unsigned lane, unsigned lanes) const;
+  // Of the steps that it gives the new partitions in so many lanes.
+  Result<std::uint64_t> digest(unsigned lanes) const;
 
  private:
   Resharding(ObjectStore& store, const archive::Image& image, std::unique_ptr<FileSystem> files);

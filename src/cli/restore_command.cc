@@ -179,8 +179,8 @@ Result<> reshard(Source& source, std::uint32_t partitions) {
   }
   source.resharding = *std::move(prepared);
   source.largest_request_bytes = std::max(source.largest_request_bytes, archive::Repartition::kMostStepBytes);
-  // Another release may cut other steps, and must not go on from these.
-  source.image.id += fmt::format("-{:04x}", checksum(this_release().name) & 0xffffU);
+  // A later run skips steps by their numbers, so only one with the very same steps may go on from these.
+  source.image.id += fmt::format("-{:016x}", TH_TRY(source.resharding->digest(backup::kThreads)));
   return {};
 }
 

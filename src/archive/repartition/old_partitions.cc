@@ -16,11 +16,11 @@ constexpr std::uint64_t kCacheBytes = 1_GiB;
 
 OldPartitions::OldPartitions(Env& env, std::uint32_t partitions) {
   const auto cache = std::make_shared<rows::BlockCache>(kCacheBytes, env.metrics);
-  const auto shapes = std::make_shared<rows::Shapes>();
   for (std::uint32_t number = 0; number < partitions; ++number) {
     const auto home = std::make_shared<const rows::BlockHome>(
         rows::BlockHome{env, std::to_string(number), cache, [](const Error& /*also returned by the read*/) {}});
-    partitions_.push_back({*load_contents({}, home, shapes)});
+    // With dictionaries in common, a race between the threads would decide where blocks end, and so the steps.
+    partitions_.push_back({*load_contents({}, home, std::make_shared<rows::Shapes>())});
   }
 }
 
