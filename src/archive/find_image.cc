@@ -146,6 +146,7 @@ Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& s
 Result<std::uint64_t> replay_catalog(ObjectStore& store, const Span& span, Image& image) {
   CatalogHistory history;
   history.reset(TH_TRY(read_catalog(store, image.blocks, image.groups)));
+  const std::string restored_from = history.catalog()->restored_from;
   std::vector<LogFollower> followers;
   for (const Checkpoint& group : image.groups) followers.emplace_back(group.index, image.through);
   std::uint64_t count = 0;
@@ -163,6 +164,11 @@ Result<std::uint64_t> replay_catalog(ObjectStore& store, const Span& span, Image
     }
   }
   image.catalog = *history.catalog();
+  if (image.catalog.restored_from != restored_from) {
+    return fail(Code::corrupt, "bad_base",
+                "its base is from before the cluster was itself restored, and lacks those rows. If that cluster still "
+                "runs, start its archive in an empty place");
+  }
   return count;
 }
 

@@ -36,6 +36,16 @@ bool has_doubt_about_time(const LogPage& of_catalog) {
   });
 }
 
+// A restore and a standby fill the groups by steps, which no replay of a log repeats.
+bool has_filling(const LogPage& of_catalog) {
+  return std::ranges::any_of(of_catalog.commands, [](const LoggedCommand& logged) {
+    const Result<CatalogCommand> command = decode<CatalogCommand>(logged.bytes);
+    const auto* request = command ? std::get_if<RequestChange>(&*command) : nullptr;
+    return request != nullptr && (std::holds_alternative<BeginRestore>(request->change) ||
+                                  std::holds_alternative<BeginStandby>(request->change));
+  });
+}
+
 // A head shows that a damaged label was this one, under this key. A missing one is never put back.
 Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
   const Result<Label> found = read<Label>(store, kLabelName);
@@ -298,6 +308,11 @@ void Writer::take(Epoch epoch, Reading reading) {
     // Before a writer's first head, nobody was archiving when the disk was given up, however short that time was.
     break_off(cut != reading.pages.end() ? cut->error().detail : "a disk was declared lost",
               /*is_planned=*/cut == reading.pages.end() && has_stored_head_);
+    return store_round({}, std::nullopt, 0us);
+  }
+
+  if (const auto& own = reading.pages[kCatalogGroup.value]; own && head_.growing && has_filling(*own)) {
+    break_off("the cluster was filled from another one meanwhile", /*is_planned=*/true);
     return store_round({}, std::nullopt, 0us);
   }
 
