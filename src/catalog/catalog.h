@@ -334,8 +334,8 @@ struct Catalog {
   std::vector<std::string> disputed_services;
   std::string archive;  // Where the cluster keeps one, if it does.
   Level level = kFirstLevel;
-  // Restored tables whose rows do not expire until the operator has confirmed the retention, which may have been
-  // lengthened after the restored time.
+  // Tables whose rows do not expire until the operator has confirmed the retention, since a restore or a rescue may
+  // have forgotten that it was lengthened.
   Since<2, std::vector<std::string>> held_tables;
   Since<2, std::uint32_t> token_endings;  // How often a rescue has ended the tokens. See DeclareLost.
   Since<2, Epoch> last_purge;             // When the nodes had purged their files. For archives that were stopped then.

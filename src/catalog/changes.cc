@@ -209,7 +209,9 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   std::erase_if(named, [&](Member member) { return !contains(declared.command, member.node); });
   catalog.note_declaration(std::move(named));
   note_losses_since(before, catalog);
-  if (declared.command.size() > 1 && !catalog.restoring) repeat_table_jobs(catalog);
+  const bool is_rescue = *declared.is_rescue && catalog.declarations != before.declarations;
+  if (is_rescue) note_rescue(catalog);
+  if ((is_rescue || declared.command.size() > 1) && !catalog.restoring) repeat_table_jobs(catalog);
   if (catalog.restoring) catalog.restoring->runs.clear();
   if (catalog.is_standby() && catalog.losses() != before.losses()) demand_fill(catalog);
   if (!declared.running && (node.state == NodeState::active || node.state == NodeState::absent)) {

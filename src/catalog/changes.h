@@ -66,6 +66,8 @@ struct DeclareLost {
   std::vector<Incarnation> forgotten;  // Disks of the node that groups list, and that the catalog has no record of.
   // The catalog may have forgotten revocations, so every token ends but the author's.
   Since<2, bool> ends_tokens;
+  // Some group may go on without acknowledged writes. See may_lose_writes().
+  Since<4, bool> is_rescue;
 };
 
 // Closes a new cluster to all but the restore of this backup.

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/restore.h"
 #include "catalog/staging.h"
 
 namespace th {
@@ -243,11 +244,14 @@ Catalog reconcile(const Catalog& group, const Catalog& copy, std::uint64_t seed)
   note_losses_since(group, merged);
   take_placement(merged, copy);
   take_drains(merged, copy);
+  // Only one of the two may know of a rescue that named few disks.
+  const bool is_rescued = merged.level >= kPinningLevel && copy.losses() != group.losses();
+  if (is_rescued) note_rescue(merged);
   if (!has_every_edit(copy, group)) return merged;
 
   take_tables(merged, group, copy);
   merged.old_tables = copy.old_tables;
-  merged.held_tables = copy.held_tables;
+  merged.held_tables.set(merged.level, is_rescued ? tables_with_retention(merged) : *copy.held_tables);
   merged.services = copy.services;
   merged.service_removed_at = copy.service_removed_at;
   merged.ever_deployed = copy.ever_deployed;

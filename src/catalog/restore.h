@@ -24,7 +24,7 @@ Result<> run(Catalog& catalog, const FinishRestore& finish, std::uint64_t id_see
 // Those whose expiry a restore of this catalog holds back. See Catalog::held_tables.
 std::vector<std::string> tables_with_retention(const Catalog& catalog);
 inline constexpr const char* kAdviceOnHeldTables =
-    "A retention may have been changed after the restored time. Confirm or change each with `tallyhost table put`, or "
+    "A retention may have been changed in the time that is lost. Confirm or change each with `tallyhost table put`, or "
     "confirm all with `tallyhost accept-time`.";
 
 }  // namespace th

@@ -5,6 +5,7 @@
 #include "catalog/columns.h"
 #include "catalog/commands.h"
 #include "catalog/ids.h"
+#include "catalog/restore.h"
 
 namespace th {
 namespace {
@@ -265,6 +266,12 @@ void note_losses_since(const Catalog& before, Catalog& catalog) {
   const std::vector<Member> disks = catalog.costly_losses();
   if (disks == before.costly_losses()) return;
   catalog.loss_chain.set(catalog.level, checksum(encode(disks), before.losses()) | 1U);
+  forget_stages(catalog);
+}
+
+void note_rescue(Catalog& catalog) {
+  catalog.loss_chain.set(catalog.level, checksum(encode(catalog.lost), catalog.losses()) | 1U);
+  catalog.held_tables.set(catalog.level, tables_with_retention(catalog));
   forget_stages(catalog);
 }
 

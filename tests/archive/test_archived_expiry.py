@@ -297,7 +297,7 @@ def test_a_restore_erases_no_row_unasked(start_cluster: StartCluster, tmp_path: 
     await_expiry(target)
     assert len(rows_of(target, "events")) == 1
     assert "No row expires yet in events, notes" in printed
-    assert "No row expires since the restore: table events" in str(target.status()["problems"])
+    assert "No row expires since the restore or rescue: table events" in str(target.status()["problems"])
 
     if word == "accept-time":
         target.cli("accept-time")

@@ -192,6 +192,7 @@ void Changer::spread_loss(JobPtr job, const Sweeper::Beats& beats) {
         auto& loss = std::get<DeclareLost>(job->change);
         note_forgotten(loss, told);
         loss.ends_tokens.set(context_.env.level, !job->origin.keeps_tokens && may_forget_revocations(census, told));
+        loss.is_rescue.set(context_.env.level, may_lose_writes(*context_.catalog, census, told));
         commit(std::move(job));
       });
 }

@@ -60,6 +60,22 @@ bool may_forget_revocations(const Census& census, const std::vector<Beat>& beats
   return loses_most && 2 * left < census.disks.size();
 }
 
+bool may_lose_writes(const Catalog& catalog, const Census& census, const std::vector<Beat>& beats) {
+  std::set<NodeId> sure;
+  for (const Beat& beat : beats) {
+    if (contains(census.disks, beat.member) && !contains(census.named, beat.member.node) && !*beat.doubted_groups)
+      sure.insert(beat.member.node);
+  }
+  for (GroupId group; group.value < catalog.placement.size(); group = group.next()) {
+    const std::vector<NodeId> holders = catalog.holders(group);
+    if (std::ranges::none_of(holders, [&](NodeId id) { return contains(census.named, id); })) continue;
+    const std::size_t unsure = std::ranges::count_if(holders, [&](NodeId id) { return !sure.contains(id); });
+    // As above for a moving group.
+    if (catalog.moving.contains(group) ? unsure >= 2 : 2 * unsure > holders.size()) return true;
+  }
+  return false;
+}
+
 std::optional<EndTokens> ending_due(const Context& context, const std::vector<Beat>& beats) {
   for (const Beat& keeper : beats) {
     if (!keeper.rescue->terms.ending) continue;

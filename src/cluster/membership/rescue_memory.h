@@ -29,6 +29,10 @@ Census take_census(const Catalog& catalog, std::vector<NodeId> named);
 // Whether a confirmed revocation may be on none of the disks that have answered.
 bool may_forget_revocations(const Census& census, const std::vector<Beat>& beats);
 
+// Whether some group that had one of the named disks may have had an acknowledged write on none of its sure ones. A
+// disk is sure if it has answered, and none of its replicas was in doubt.
+bool may_lose_writes(const Catalog& catalog, const Census& census, const std::vector<Beat>& beats);
+
 // For the catalog's leader, once it has the latest of the copies behind these beats.
 std::optional<EndTokens> ending_due(const Context& context, const std::vector<Beat>& beats);
 

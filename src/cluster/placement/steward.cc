@@ -68,6 +68,15 @@ void publish(const Catalog& catalog, Metrics& metrics) {
   }
 }
 
+bool is_in_doubt(const GroupStatus& status) { return !status.awaited.empty() || status.awaits_seeds; }
+
+bool doubts_any_group(const Replicas& replicas) {
+  return std::ranges::any_of(replicas.groups(), [&](GroupId group) {
+    const auto status = replicas.status(group);
+    return status && is_in_doubt(*status);
+  });
+}
+
 }  // namespace
 
 Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter, bool was_stopped)
@@ -112,6 +121,7 @@ Beat Steward::hear(const News& news) {
   if (!news.lost.empty()) declarations_[news.lost] = loop.now();
   // Before the word ends the wait for the lost disks.
   const auto keeper = news.lost.empty() ? std::nullopt : context_.replicas.status(kCatalogGroup);
+  if (!news.lost.empty() && doubts_any_group(context_.replicas)) doubted_.insert(news.lost.begin(), news.lost.end());
   update_lost();
   Beat beat{.member = context_.replicas.self(),
             .version = context_.catalog->version,
@@ -122,7 +132,9 @@ Beat Steward::hear(const News& news) {
             .room = room_of(context_.replicas),
             .token_lease_us = context_.env.limits.token_lease.count()};
   if (!news.lost.empty()) beat.forgotten = forgotten_disks(context_);
-  beat.doubts_catalog.set(context_.env.level, keeper && (!keeper->awaited.empty() || keeper->awaits_seeds));
+  beat.doubts_catalog.set(context_.env.level, keeper && is_in_doubt(*keeper));
+  beat.doubted_groups.set(context_.env.level,
+                          std::ranges::any_of(news.lost, [this](Member disk) { return doubted_.contains(disk); }));
   const bool is_current = news.bulletin && context_.catalog->includes(news.stamp);
   if (is_current) compare_clocks(*news.bulletin, beat.wall_us);
   if (news.bulletin) beat.clock_error_us.set(context_.env.level, clock_error_us(*news.bulletin, beat.wall_us));

@@ -19,6 +19,9 @@ class Steward {
   // Null unless the catalog's leader was heard lately, and so the copy of the catalog is recent.
   const Bulletin* bulletin() const;
 
+  // Whether groups may have gone on after a declaration of loss that the catalog has yet to record.
+  bool is_ahead_of_losses() const { return !declared_lost_.empty(); }
+
   bool slow() const;
   // Whether the rows that calls read before a restart are loaded, and it could lead any of its replicas.
   bool warm() { return !heat_keeper_.rewarm() && !cold_ && !reclaimer_.preparing(); }
@@ -71,6 +74,7 @@ class Steward {
   std::int64_t shown_us_ = 0;                // The time of day in the beat that answered it.
   std::optional<Duration> agreed_lead_;      // Of the last agreed time of day over the monotonic clock.
   std::map<Member, Instant> declared_lost_;  // Heard of, and not yet in the catalog.
+  std::set<Member> doubted_;  // Declared while a replica here was in doubt. A repeated command must learn that too.
   // What each open request declares lost, and when it last said so.
   std::map<std::vector<Member>, Instant> declarations_;
 

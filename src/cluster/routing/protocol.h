@@ -181,6 +181,7 @@ struct Beat {
   // How far `wall_us` is from the last time on which most clocks agreed, carried on by its monotonic clock. It is zero,
   // and so takes no room, for a clock that has kept to that.
   Since<2, std::int64_t> clock_error_us;
+  Since<4, bool> doubted_groups;  // For News::lost: when it first heard that, some replica here was in doubt.
   static constexpr std::int64_t kNoTimeHeard = 1;  // As an error, it beats that of a clock which is known to be off.
 };
 

@@ -434,7 +434,8 @@ class Examiner {
 
   void held_expiry() {
     if (catalog_.held_tables->empty()) return;
-    add("warning", "No row expires since the restore: " + listed("table", *catalog_.held_tables), kAdviceOnHeldTables);
+    add("warning", "No row expires since the restore or rescue: " + listed("table", *catalog_.held_tables),
+        kAdviceOnHeldTables);
   }
 
   void thin() {

@@ -1,0 +1,17 @@
+# A rescue that names one disk closes no table
+
+**Status:** Fixed in 0.10.0.
+
+**Found by:** the tester of the operator's tools and the tester of clients and connectors, each by itself.
+
+**How it showed:** One node came back on a copy of its folder, and another's disk was declared lost. `load` called 1,000 rows "already there" with 730 stored, and mirrors kept 160 of 200 rows without lag. Three nodes with `--replicas=5` did the same after losing two disks.
+
+**Cause:** A declaration counted as costly only if it named half of `replicas`. But a replica in doubt may be an old copy, and a group may have fewer voters than `replicas`.
+
+**Fix:** The node that takes the command asks of each group whether half of its disks have answered without a replica in doubt (`may_lose_writes`). If not, the entry says that it is a rescue. A node remembers that it was in doubt when it first heard, so a repeated command learns it too. This needs level 4.
+
+**Test:** `test_rescues_that_name_few_disks.py`.
+
+**Cost:** A power cut that costs one disk of three now closes the tables too, as it already ended the tokens: nobody can tell it from an old copy. So does a declaration while another disk of the same group is silent.
+
+**What failed:** Not built: a note on the disk, like that for tokens. So a command that is cut short after the groups have heard it, and is never repeated, or only after the doubting node has restarted, still closes nothing.
