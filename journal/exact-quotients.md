@@ -1,6 +1,7 @@
 # Exact quotients in SQL
 
 `/` gave a float, so `round(1.15 / 2, 2)` was [0.57](bugs/quotient-rounds-as-a-float.md). Money is mostly divided in order to be rounded. 305858cc is the last commit with that meaning at the newest level, and with the plans of level 1.
+Keys, extremes and divisions by zero have [changed since](travelling-quotients.md).
 
 | Option | Outcome |
 |---|---|

@@ -74,7 +74,8 @@ class AggregateBinder {
   Result<TermId> filtered(TermId id) { return filter_ ? terms_.choose(*filter_, id, TH_TRY(terms_.null())) : id; }
 
   Result<TermId> count() {
-    const TermId counted = call_.distinct || terms_[value_].nullable ? value_ : TH_TRY(terms_.integer(1));
+    TermId counted = call_.distinct || terms_[value_].nullable ? value_ : TH_TRY(terms_.integer(1));
+    if (!call_.distinct && terms_.type(counted).is_float()) counted = TH_TRY(terms_.only_float(counted));
     return aggregate({Fold::count, TH_TRY(filtered(counted)), call_.distinct});
   }
 

@@ -31,7 +31,9 @@ class CallStep {
     const bool by_code = varying_.size() == 1 && is_text_[varying_[0]] && texts.size() <= 32 * values.size();
     row_by_code_.assign(by_code ? texts.size() : 1, kNoRow);
     std::uint8_t all_flags = 0;
-    for (std::size_t at = 0; at < values.size(); ++at) {
+    // One of constants is left only if it fails, and so stands in every guard of a division.
+    const std::size_t rows = std::min(values.size(), varying_.empty() ? 1 : SIZE_MAX);
+    for (std::size_t at = 0; at < rows; ++at) {
       flags[at] = args_[0].flags[at] | args_[1].flags[at] | args_[2].flags[at];
       values[at] = 0;
       if (flags[at] == 0) {
@@ -45,6 +47,8 @@ class CallStep {
       }
       all_flags |= flags[at];
     }
+    for (std::size_t at = rows; at < values.size(); ++at)
+      std::tie(values[at], flags[at]) = std::pair(values[0], flags[0]);
     if (term_.type.kind == Kind::text) dictionaries.add(made_);
     return all_flags != 0;
   }
