@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "catalog/commands.h"
 #include "catalog/staging.h"
 #include "partition/commands.h"
 #include "sim/nemesis.h"
@@ -276,6 +277,37 @@ TEST_P(Swapping, ACoordinatorThatMissedANewSchemaDoesNotGoByTheOld) {
     ASSERT_THAT(*bed.fetch(host, {"POST", "/v1/tables/t/stages/" + id + "/swap"}, 10s), HasStatus(200));
     EXPECT_EQ(ask(sql), expected) << sql;
   }
+}
+
+// The partitions are as a rescue leaves them, after which the catalog has forgotten a swap.
+TEST_P(Swapping, AForgottenSwapGivesNoFinalRefusalUntilItIsRecalled) {
+  replacer.create();
+  Cluster& cluster = bed.node(kGateway)->cluster();
+  const TableInfo old = cluster.catalog()->tables.at("t");
+  const TableId successor(old.id.value + 1);
+  DropTable dropping{old.id};
+  dropping.successor.set(kStagingLevel, successor);
+  dropping.first_generation.set(kStagingLevel, old.id);
+  const Bytes recall = encode(CatalogCommand(RecallSwap{old.id, {successor, old.version, old.schema}}));
+  drop("recalls", [&](const fake::Packet& it) { return it.bytes.contains(recall); });
+  for (const PartitionCommand& command :
+       {PartitionCommand(PutTable{successor, old.version, old.schema}), PartitionCommand(dropping)}) {
+    std::vector<Proposal> proposals;
+    for (PartitionId id; id.value < kShape.partitions; id = id.next())
+      proposals.push_back({group_of(id), encode(command)});
+    bool is_done = false;
+    cluster.proposer().submit(std::move(proposals), 5s, [&](const auto& /*outcomes*/) { is_done = true; });
+    ASSERT_TRUE(world.run_until([&] { return is_done; }, 10s));
+  }
+  const decltype(HttpRequest::headers) json{{"content-type", "application/json"}};
+  const std::vector<HttpRequest> requests{{"POST", "/v1/query", json, R"({"sql": "select sum(id) from t"})"},
+                                          {"GET", "/v1/tables/t/rows?key=0"},
+                                          {"POST", "/v1/tables/t/rows", json, R"([{"id": 0, "generation": 1}])"}};
+  for (const HttpRequest& request : requests)
+    EXPECT_TRUE(is_retryable(bed.fetch(kGateway, request, 1s))) << request.target;
+  lift("recalls");
+  world.run_for(15s);
+  for (const HttpRequest& request : requests) EXPECT_THAT(*bed.fetch(kGateway, request, 5s), HasStatus(200));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Swapping, kScriptSeeds);

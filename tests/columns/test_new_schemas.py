@@ -146,7 +146,7 @@ def test_a_live_service_keeps_its_column(cluster: Cluster, built: dict[str, Path
     bills = Bills(cluster, tmp_path)
     cluster.deploy("bills", built["total"])
     rename(cluster, "bills", "total", "cents").ok()
-    rename(cluster, "bills", "other", "total").ok()
+    alter(cluster, "bills", "total", type="int64").ok()
     assert "break service bills" in bills.replace("k n sent seen - total?").stderr
     assert bills.replace("k n sent seen cents? total?").returncode == 0
     assert bills.total() == 350
