@@ -110,8 +110,9 @@ bool run_many(const Options& options) {
     fmt::print("never reached: {}\n", probe);
     complete = false;
   }
-  fmt::print("{} seeds passed and {} failed, in {:.3f} CPU-seconds each\n", report.passed, report.failures.size(),
-             report.cpu_s / static_cast<double>(report.passed + report.failures.size()));
+  fmt::print("{} seeds passed and {} failed, in {:.3f} CPU-seconds each, and seed {} in {:.0f}\n", report.passed,
+             report.failures.size(), report.cpu_s / static_cast<double>(report.passed + report.failures.size()),
+             report.dearest.second, report.dearest.first);
   return complete && report.failures.empty();
 }
 

@@ -57,7 +57,9 @@ void collect_one(std::map<pid_t, Child>& children, SweepReport& total) {
   TH_CHECK(!ended.empty());
   SeedReport report = load(ended.mapped().report_fd);
   if (status != 0) report.violation = fmt::format("died with status {:#x}: {}", status, report.violation);
-  total.cpu_s += seconds(usage.ru_utime) + seconds(usage.ru_stime);
+  const double cpu_s = seconds(usage.ru_utime) + seconds(usage.ru_stime);
+  total.cpu_s += cpu_s;
+  total.dearest = std::max(total.dearest, {cpu_s, ended.mapped().seed});
   for (const auto& [name, count] : report.counts) total.counts[name] += count;
   if (report.violation.empty()) {
     ++total.passed;

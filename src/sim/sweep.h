@@ -28,6 +28,7 @@ struct SweepReport {
   std::map<std::uint64_t, std::string> failures;
   Counts counts;
   double cpu_s = 0;
+  std::pair<double, std::uint64_t> dearest;  // The most CPU-seconds that a seed took, and that seed.
 };
 
 // Runs each seed in a child process, so that a broken invariant or an endless loop fails that seed alone. Prints each
