@@ -214,7 +214,7 @@ std::map<std::string, RecentCalls> Api::recent_calls() const {
   return parts_->shared.call_metrics.recent(parts_->shared.env.loop.now());
 }
 
-void Api::purge(Done<Unheard> done) { purge_files(parts_->shared, "", std::move(done)); }
+void Api::purge(Done<Unheard> done) { purge_all(parts_->shared, "", std::move(done)); }
 
 HttpResponse Api::turn_away(const HttpRequest& request, const Error& error) {
   const auto found = match(request);

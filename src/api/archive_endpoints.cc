@@ -62,14 +62,16 @@ Result<> stop_archive(ApiParts& parts, Exchange& exchange) {
   const auto abandon = exchange.request.header("tallyhost-abandon");
   if (abandon && abandon != "1") return fail(Code::bad_request, "bad_header", "Tallyhost-Abandon must be 1");
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  if (abandon || (origin.key && parts.cluster.catalog()->find(*origin.key) != nullptr))
-    return change_catalog(parts, exchange, SetArchive{});
+  if (abandon || (origin.key && parts.cluster.catalog()->find(*origin.key) != nullptr)) {
+    parts.archiver.stop(std::move(origin), exchange.answer<Unheard>(render_unheard));
+    return {};
+  }
   auto stop = [&parts, origin = std::move(origin), given_up = exchange.request.given_up,
                done = exchange.answer<Unheard>(render_unheard)](const Result<>& whole) mutable {
     if (!whole) return done(std::unexpected(whole.error()));
     if (given_up && *given_up) return done(fail(Code::unavailable, "archive_behind", "the client did not wait"));
     origin.arrived = parts.env.loop.now();
-    parts.cluster.change(SetArchive{}, std::move(done), std::move(origin));
+    parts.archiver.stop(std::move(origin), std::move(done));
   };
   await_archive(parts, parts.env.loop.now(), std::move(stop));
   return {};

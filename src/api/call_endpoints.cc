@@ -228,8 +228,10 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
     return exchange.respond(refuse_unstarted_call(parts, call.error()));
   }
   Fn<void(CallOutcome)> answer = [&parts, service = std::move(exchange.parameters[0]), start = parts.env.loop.now(),
-                                  caller = exchange.caller,
+                                  caller = exchange.caller, rights_us = parts.cluster.standby_time_us(),
                                   respond = std::move(exchange.respond)](CallOutcome outcome) mutable {
+    // This node has checked the token, and may be further behind the primary than the coordinator.
+    if (*outcome.as_of_us > rights_us) outcome.as_of_us.set(parts.env.level, rights_us);
     const Duration took = parts.env.loop.now() - start;
     count_call(parts, service, outcome, took);
     if (!outcome.result) log_refusal(caller, service, outcome);
@@ -264,7 +266,10 @@ Result<> call_query(ApiParts& parts, Exchange& exchange) {
   const auto user = exchange.request.header(pgwire::kUserHeader);
   if (user && user != exchange.caller.name)
     return fail(Code::unauthenticated, "other_principal", "the token is not one of this user's");
-  if (user && exchange.request.body.empty()) return exchange.respond({}), Result<>();
+  if (user && exchange.request.body.empty()) {
+    exchange.respond({.body = Bytes(exchange.caller.catalog->is_standby() ? pgwire::kOfStandby : "")});
+    return {};
+  }
   exchange.parameters = {std::string(query::kService), std::string(user ? pgwire::kPath : "")};
   Result<CallRequest> call = take_call(exchange, parts.env);
   if (call) call->request.caller = query::spell_readable(exchange.caller.principal->rights);

@@ -7,6 +7,7 @@
 #include "archive/archiver.h"
 #include "archive/standby/keeper.h"
 #include "catalog/staging.h"
+#include "catalog/standby.h"
 #include "catalog/upgrade.h"
 #include "cluster/status/diagnosis.h"
 #include "deploy/guest_level.h"
@@ -72,9 +73,9 @@ Json describe_standby(const Catalog& catalog, const std::optional<ArchiveReport>
   if (standby.stage == promoted)
     return {{"state", "promoted"}, {"time", format_timestamp(standby.cursor.time_us)}, {"has_all", standby.has_all}};
   const ArchiveReport shown = report.value_or(ArchiveReport{.trouble = "no node follows the archive just now"});
-  return {{"state", standby.stage < following    ? "filling"
-                    : standby.stage == following ? "following"
-                                                 : "promoting"},
+  return {{"state", is_being_promoted(standby)  ? "promoting"
+                    : standby.stage < following ? "filling"
+                                                : "following"},
           {"source", standby.place},
           {"time", shown.until_us ? Json(format_timestamp(*shown.until_us)) : Json()},
           {"lag_us", shown.until_us ? Json(shown.lag_us) : Json()},

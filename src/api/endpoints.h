@@ -77,8 +77,8 @@ std::unexpected<Error> foreign_body();
 HttpResponse render_unheard(const Unheard& unheard);
 // The archive that the body's only field names.
 Result<std::string> place_in(const Exchange& exchange, const char* field);
-// Takes what was deleted off every disk. It voids a stage of `table`.
-void purge_files(ApiParts& parts, std::string table, Done<Unheard> done);
+// Takes what was deleted off every disk, and out of the archive. It voids a stage of `table`.
+void purge_all(ApiParts& parts, std::string table, Done<Unheard> done);
 // What the catalog's leader says of the archive.
 std::optional<ArchiveReport> archive_of(const ClusterReport& report);
 std::unexpected<Error> unknown_call();

@@ -341,8 +341,15 @@ void serve_purges(ApiParts& parts) {
   });
 }
 
-void purge_files(ApiParts& parts, std::string table, Done<Unheard> done) {
-  const auto purge = std::make_shared<Purge>(parts, std::move(table), std::move(done));
+// The archive's new base is copied from files that have been purged. A standby has none, and notes its primary's purge.
+void purge_all(ApiParts& parts, std::string table, Done<Unheard> done) {
+  auto purge_archive = [&parts, done = std::move(done)](Result<Unheard> purged) mutable {
+    if (!purged || parts.cluster.catalog()->is_standby()) return done(std::move(purged));
+    reach_archive(parts, [purged = std::move(purged), done = std::move(done)](const Result<>& dropped) mutable {
+      done(dropped ? std::move(purged) : std::unexpected(dropped.error()));
+    });
+  };
+  const auto purge = std::make_shared<Purge>(parts, std::move(table), std::move(purge_archive));
   parts.cluster.report([purge](const ClusterReport& report) { purge->start(report); });
 }
 
@@ -354,14 +361,7 @@ Result<> purge_table(ApiParts& parts, Exchange& exchange) {
     return fail(Code::conflict, "ends_archive",
                 "a purge drops all that the archive in {} holds so far, so no earlier time can be restored", archive);
   }
-  // The archive's new base is copied from files that have been purged.
-  auto purge_archive = [&parts, done = exchange.answer<Unheard>(render_unheard)](Result<Unheard> purged) mutable {
-    if (!purged) return done(std::move(purged));
-    reach_archive(parts, [purged = std::move(purged), done = std::move(done)](const Result<>& dropped) mutable {
-      done(dropped ? std::move(purged) : std::unexpected(dropped.error()));
-    });
-  };
-  purge_files(parts, exchange.parameters[0], std::move(purge_archive));
+  purge_all(parts, exchange.parameters[0], exchange.answer<Unheard>(render_unheard));
   return {};
 }
 

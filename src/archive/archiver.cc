@@ -1,6 +1,7 @@
 #include "archive/archiver.h"
 
 #include "archive/standby/handover.h"
+#include "archive/standby/marks.h"
 #include "archive/writer.h"
 #include "base/log.h"
 #include "base/metrics.h"
@@ -151,6 +152,23 @@ void Archiver::start_over(Done<> done) {
                                            done(outcome ? outcome : out_of_reach(outcome.error().detail));
                                          });
   });
+}
+
+void Archiver::stop(ChangeOrigin origin, Done<Unheard> done) {
+  auto mark = [this, place = adoption_.is_in_doubt() ? "" : context_.cluster.catalog()->archive,
+               done = std::move(done)](Result<Unheard> stopped) mutable {
+    if (!stopped || place.empty() || context_.cluster.catalog()->archive == place) return done(std::move(stopped));
+    const auto work = [own = context_.cluster.catalog()->cluster, epoch = context_.bus.epochs().now()](
+                          ObjectStore& store) { return mark_stopped(store, own, epoch); };
+    auto end = [stopped = std::move(stopped), done = std::move(done)](const Result<>& marked) mutable {
+      if (!marked) log::warn("a standby cannot tell that the archive was stopped: {}", marked.error().detail);
+      done(std::move(stopped));
+    };
+    const Result<Place> opened = open(place);
+    if (!opened) return end(std::unexpected(opened.error()));
+    opened->run(context_.env, work, unless_hung<void>(context_.env.loop, kLongestVisit / 2, std::move(end)));
+  };
+  context_.cluster.change(SetArchive{}, std::move(mark), std::move(origin));
 }
 
 void Archiver::end_writer(const Error& cause) {

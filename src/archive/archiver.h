@@ -22,6 +22,8 @@ class Archiver {
   void prepare(const std::string& place, Done<> done);
   // On any node. Succeeds once the archive, if there is one, holds nothing from before this call.
   void start_over(Done<> done);
+  // On any node. Once the archive is stopped, it tries to say so there, for a standby would take the silence for death.
+  void stop(ChangeOrigin origin, Done<Unheard> done);
   Result<Place> open(const std::string& place);
   // Nothing unless this node keeps the archive.
   std::optional<ArchiveReport> report() const;

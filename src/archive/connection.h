@@ -26,24 +26,42 @@ class Connection : public std::enable_shared_from_this<Connection> {
     place_.run(env_, std::move(work),
                guard([this, since = waiting_.insert(env_.loop.now()), done = std::move(done)](Outcome outcome) mutable {
                  waiting_.erase(since);
-                 if (!outcome) return end(outcome.error());
-                 if constexpr (std::is_same_v<Outcome, Result<>>) {
-                   done();
-                 } else {
-                   done(*std::move(outcome));
-                 }
+                 conclude(std::move(outcome), done);
                }));
+  }
+
+  // The same for work that does not need the store.
+  template <class Work, class Then>
+  void compute(Work work, Then done) {
+    offload(env_, Pool::archive, std::move(work),
+            guard([this, done = std::move(done)](auto outcome) mutable { this->conclude(std::move(outcome), done); }));
   }
 
   void end(const Error& cause) { ending_ = ending_.value_or(cause); }
   const std::optional<Error>& ending() const { return ending_; }
-  // For how long the store has owed its oldest answer.
-  Duration silence() const { return waiting_.empty() ? 0us : env_.loop.now() - *waiting_.begin(); }
+  // For how long the store has owed an answer, and has neither given nor taken a byte. Ask it often.
+  Duration silence() const {
+    const Instant now = env_.loop.now();
+    if (const std::uint64_t moved = place_.moved_bytes(); std::exchange(moved_bytes_, moved) != moved) moved_at_ = now;
+    return waiting_.empty() ? 0us : now - std::max(*waiting_.begin(), moved_at_);
+  }
 
  private:
+  template <class Value, class Then>
+  void conclude(Result<Value> outcome, Then& done) {
+    if (!outcome) return end(outcome.error());
+    if constexpr (std::is_void_v<Value>) {
+      done();
+    } else {
+      done(*std::move(outcome));
+    }
+  }
+
   Env& env_;
   const Place place_;
   std::multiset<Instant> waiting_;
+  mutable std::uint64_t moved_bytes_ = 0;
+  mutable Instant moved_at_;
   std::optional<Error> ending_;
 };
 

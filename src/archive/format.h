@@ -31,7 +31,15 @@ struct Label {
 
 // Every group's state, each of another moment. The logs bring them to a common one.
 struct Base {
+  // The span that was growing when it was begun, and the writer of that one's last segment.
+  struct Forerunner {
+    Epoch base;
+    Epoch writer;
+    bool operator==(const Forerunner&) const = default;
+  };
+
   std::vector<Checkpoint> groups;  // By GroupId.
+  Since<4, Forerunner> follows;
 };
 
 // What the logs gained in one round of reading.
@@ -91,6 +99,14 @@ struct HandedOver {
   Epoch epoch;
 };
 
+// The primary has stopped the archive, and goes on without it. A later head voids this.
+struct Stopped {
+  std::uint64_t label = 0;
+  Epoch epoch;
+};
+
+inline constexpr const char* kStoppedName = "stopped";
+inline constexpr const char* kClaims = "claims";  // A Successor of each standby that is about to ask.
 inline constexpr const char* kSuccessorName = "successor";
 inline constexpr const char* kHandedOverName = "handed-over";
 inline constexpr const char* kLabelName = "label";

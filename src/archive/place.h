@@ -22,6 +22,7 @@ class Place {
   explicit Place(Error cause) : cause_(std::move(cause)) {}
 
   bool is_encrypted() const { return store_ && store_->is_encrypted(); }
+  std::uint64_t moved_bytes() const { return store_ ? store_->moved_bytes() : 0; }
 
   // `work` takes the store and returns a Result, which `done` gets on the loop.
   template <class Work, class Then>

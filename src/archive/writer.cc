@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/standby/route.h"
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/log.h"
@@ -165,6 +166,9 @@ void Writer::make_up_for_purge(const std::vector<std::string>& bases) {
 }
 
 void Writer::begin_round() {
+  // A later head would void the mark of the stop.
+  if (context_.cluster.catalog()->archive.empty())
+    return void(context_.env.loop.start_timer(kRetryPause, connection_->guard([this] { begin_round(); })));
   move_all(asked_purges_, purges_before_round_);
   round_began_ = context_.env.loop.now();
   std::vector<LogCursor> cursors;
@@ -451,7 +455,10 @@ void Writer::begin_base_if_due() {
   const Epoch era = purging ? name : head_.spans.empty() ? first_era_ : head_.spans.back().era;
   std::vector<LogIndex> least;
   for (const std::optional<LogIndex> logged : head_.logged) least.push_back(logged.value());
-  auto store_base = [this, name](Base base) {
+  Base::Forerunner follows;
+  if (head_.growing) follows = {head_.spans.back().base, writer_of(head_, head_.segments - 1)};
+  auto store_base = [this, name, follows](Base base) {
+    base.follows.set(context_.env.level, follows);
     for (const Checkpoint& group : base.groups) coming_->span.base_bytes += size_of(group);
     connection_->run(
         [name, base = std::move(base)](ObjectStore& store) { return write(store, name_in(kBases, name), base); },

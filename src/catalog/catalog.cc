@@ -81,7 +81,8 @@ void Catalog::note_declaration(std::vector<Member> named) {
 }
 
 std::uint64_t Catalog::losses() const {
-  if (*loss_chain != 0) return *loss_chain;
+  // A standby's own declarations cost no rows, as it is filled again.
+  if (*loss_chain != 0 || level >= kPinningLevel) return *loss_chain;
   const std::vector<Member> disks = costly_losses();
   return disks.empty() ? 0 : checksum(encode(disks)) | 1U;
 }

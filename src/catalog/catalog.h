@@ -229,6 +229,7 @@ struct StandbyCursor {
   LogIndex catalog_index;
   Term newest_term;  // Of all the primary's call ids.
   std::int64_t time_us = 0;
+  Since<4, Epoch> span;  // The base of the one that it has last read.
 };
 
 // A cluster that follows another's archive. See catalog/standby.h.
@@ -239,7 +240,7 @@ struct Standby {
     filling,      // From the cursor's base.
     catching_up,  // The groups have that base, each of another moment.
     following,
-    asked,   // To become the primary.
+    asked,   // To become the primary, at level 3.
     ending,  // It takes no more of the archive.
     promoted,
   };
@@ -257,6 +258,7 @@ struct Standby {
   std::map<Digest, Digest> natives;  // What this cluster has compiled from each module.
   bool awaits_primary = false;       // Whether the promotion has asked the primary to hand over,
   bool has_all = false;              // and whether that has done so.
+  Since<4, bool> is_asked;           // In place of Stage::asked, so that it outlasts a fill.
 
   bool operator==(const Standby& other) const { return stage == other.stage && turn == other.turn; }
 };

@@ -33,6 +33,7 @@ Result<> show_primary(Catalog& catalog, Standby& standby) {
   catalog.services = TH_TRY(with_own_natives(primary.services, standby));
   adopt_saved(catalog, primary, standby.own_tokens, /*stands_in=*/true, standby.label | 1U);
   standby.primary_purge = *primary.last_purge;
+  if (catalog.level >= kPinningLevel) catalog.held_tables.set(catalog.level, *primary.held_tables);
   const std::set<Digest> listed = primary.artifacts();
   std::erase_if(standby.natives, [&](const auto& native) { return !listed.contains(native.first); });
   catalog.restoring.reset();
@@ -48,9 +49,10 @@ void end_standby(Catalog& catalog, const Standby& standby) {
   const Term newest = std::max(standby.cursor.newest_term, primary_catalog(standby).value().restored_term);
   catalog.restored_term = Term(newest.value + kSpareTerms);
   catalog.restored_from = standby.place;
-  catalog.standby.set(
-      catalog.level,
-      {.stage = Stage::promoted, .cursor = {.time_us = standby.cursor.time_us}, .has_all = standby.has_all});
+  catalog.standby.set(catalog.level, {.stage = Stage::promoted,
+                                      .cursor = {.time_us = standby.cursor.time_us},
+                                      .primary_purge = catalog.level >= kPinningLevel ? standby.primary_purge : Epoch(),
+                                      .has_all = standby.has_all});
 }
 
 }  // namespace
@@ -75,6 +77,10 @@ Result<> check_readable(const Catalog& catalog, std::int64_t state_us, std::int6
 
 Result<Catalog> primary_catalog(const Standby& standby) { return decode<Catalog>(standby.primary_catalog); }
 
+bool is_being_promoted(const Standby& standby) { return standby.stage >= Stage::asked || *standby.is_asked; }
+
+bool owes_purge(const Catalog& catalog) { return catalog.standby->primary_purge > *catalog.last_purge; }
+
 void demand_fill(Catalog& catalog) {
   Standby standby = *catalog.standby;
   standby.stage = Stage::empty;
@@ -91,7 +97,7 @@ Result<> run(Catalog& catalog, const BeginStandby& begin) {
     standby = {.primary = begin.primary, .own_tokens = catalog.principals.begin()->second.tokens};
   } else if (standby.primary != begin.primary) {
     return fail(Code::conflict, "other_primary", "this is the standby of another cluster; use a new one");
-  } else if (standby.stage >= Stage::asked) {
+  } else if (is_being_promoted(standby)) {
     return fail(Code::conflict, "promoting", "this standby is being promoted");
   }
   const bool is_known = standby.label == begin.label && catalog.is_standby();
@@ -107,10 +113,15 @@ Result<> run(Catalog& catalog, const AdvanceStandby& advance) {
   if (!catalog.is_standby()) return no_standby();
   Standby standby = *catalog.standby;
   if (advance.turn != standby.turn) return fail(Code::unavailable, "overtaken", "the standby has changed meanwhile");
+  if (standby.stage == Stage::asked && catalog.level >= kPinningLevel) {
+    standby.stage = Stage::following;
+    standby.is_asked.set(catalog.level, true);
+  }
   // A promotion that has been asked for meanwhile stays asked for.
   const bool is_asked = standby.stage == Stage::asked;
   if (is_asked && advance.stage < Stage::following)
-    return fail(Code::unavailable, "promoting", "this standby is being promoted, and so is not filled again");
+    return fail(Code::unavailable, "promoting",
+                "this standby must be filled again, which needs `tallyhost upgrade finish` during a promotion");
   standby.stage = is_asked ? std::max(advance.stage, Stage::asked) : advance.stage;
   ++standby.turn;
   standby.fill = advance.fill;
@@ -132,9 +143,10 @@ Result<> run(Catalog& catalog, const AskPromotion& ask) {
   Standby standby = *catalog.standby;
   if (standby.stage == Stage::promoted) return {};
   if (!catalog.is_standby()) return no_standby();
-  if (standby.stage < Stage::following)
+  if (standby.stage < Stage::following && !*standby.is_asked)
     return fail(Code::conflict, "not_filled", "the standby is still being filled; see tallyhost status");
-  standby.stage = std::max(standby.stage, Stage::asked);
+  if (catalog.level < kPinningLevel) standby.stage = std::max(standby.stage, Stage::asked);
+  standby.is_asked.set(catalog.level, true);
   standby.awaits_primary = ask.awaits_primary;
   catalog.standby.set(catalog.level, std::move(standby));
   return {};

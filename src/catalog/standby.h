@@ -14,6 +14,9 @@ Result<> check_readable(const Catalog& catalog, std::int64_t state_us, std::int6
 
 // The primary's catalog at the standby's cursor.
 Result<Catalog> primary_catalog(const Standby& standby);
+bool is_being_promoted(const Standby& standby);
+// Whether this cluster's files may hold what its primary has purged, also after a promotion.
+bool owes_purge(const Catalog& catalog);
 // Closes a standby until it has been filled again.
 void demand_fill(Catalog& catalog);
 

@@ -26,6 +26,7 @@ ReplaceCatalog raise_stopped_cluster(const Catalog& catalog, Level oldest, std::
   ++raise.catalog.version;
   if (!catalog.lineage.empty()) raise.catalog.lineage.push_back(seed | 1U);
   raise.catalog.level = oldest;
+  raise.catalog.loss_chain.set(oldest, catalog.losses());
   return raise;
 }
 
@@ -34,8 +35,9 @@ Result<> run(Catalog& catalog, const FinishUpgrade& /*finish*/) {
     return fail(Code::conflict, "old_program", "the nodes [{}] still run an older release; upgrade them first",
                 fmt::join(behind, ", "));
   }
+  const std::uint64_t losses = catalog.losses();
   catalog.level = coming_level(catalog);
-  catalog.loss_chain.set(catalog.level, catalog.losses());
+  catalog.loss_chain.set(catalog.level, losses);
   return {};
 }
 

@@ -39,7 +39,8 @@ void Retention::schedule(Duration delay) {
 
 void Retention::expire() {
   const Bulletin* bulletin = steward_.bulletin();
-  if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0 || steward_.is_ahead_of_losses())
+  if (bulletin == nullptr || !bulletin->wall_us || context_.catalog->time_us == 0 || context_.catalog->is_standby() ||
+      steward_.is_ahead_of_losses())
     return schedule(context_.env.limits.sweep_interval);
   schedule(context_.env.limits.expire_rows_interval);
   const std::int64_t now_s = std::min(context_.catalog->time_us, *bulletin->wall_us) / kMicrosASecond;

@@ -8,15 +8,20 @@ namespace th {
 // safe from any thread.
 class ObjectStore {
  public:
+  static constexpr unsigned kReadsAtOnce = 16;  // With 20 ms a request, 800 small objects a second.
+
   virtual ~ObjectStore() = default;
 
   virtual bool is_encrypted() const { return false; }
+  // Grows while calls send or receive, if the store can tell. It never blocks.
+  virtual std::uint64_t moved_bytes() const { return 0; }
 
   // Makes the place itself, if it is missing. No other call does, so a mount that has gone is an error.
   virtual Result<> create() { return {}; }
   // Code::not_found if there is none.
   virtual Result<Bytes> get(const std::string& name) = 0;
-  // Gives a function that gets the next of these, once for each, and that the store must outlive. It may read ahead.
+  // Gives a function that gets the next of these, once for each, and that the store must outlive. It may read the
+  // beginnings of kReadsAtOnce ahead.
   virtual Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names);
   // Atomic and durable. One writer a name at a time.
   virtual Result<> put(const std::string& name, std::string_view bytes) = 0;

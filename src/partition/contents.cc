@@ -405,7 +405,9 @@ Result<> Contents::age(const AgeWrites& step) {
 }
 
 Result<Bytes> Contents::apply(const PartitionCommand& command, LogIndex index) {
-  const bool keeps_rows = std::holds_alternative<AskDefinition>(command) ||
+  const auto* const use = std::get_if<UseSources>(&command);
+  const bool keeps_rows = (use != nullptr && std::holds_alternative<ListSources>(use->request)) ||
+                          std::holds_alternative<AskDefinition>(command) ||
                           std::holds_alternative<HoldState>(command) || std::holds_alternative<AgeWrites>(command);
   if (step_count::is_closed(restored.steps) && !keeps_rows && !std::holds_alternative<RestoreStep>(command))
     return encode(Outcome(group_closed()));

@@ -13,6 +13,7 @@ namespace th::pgwire {
 
 // Names the user whose token the request must have. No request over HTTP can have a header with a colon.
 inline constexpr std::string_view kUserHeader = ":postgres-user";
+inline constexpr std::string_view kOfStandby = "standby";  // The body that a standby gives to a log-in.
 // As the call's path, it says that the body is an Inquiry.
 inline constexpr std::string_view kPath = "/postgres";
 

@@ -271,6 +271,7 @@ std::optional<Request> Session::take_request() {
 void Session::answer(Result<Bytes> body) {
   const bool is_unknown = !body && body.error().code == Code::unauthenticated;
   if (state_ == State::checking) {
+    if (body == kOfStandby) started_.settings["in_hot_standby"] = "on";
     if (body) return welcome();
     if (!is_unknown) return end(refuse("cannot_connect_now", "{}", body.error().detail).error());
     return end(refuse("invalid_password", "password authentication failed: {}", body.error().detail).error());

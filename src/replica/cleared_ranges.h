@@ -6,7 +6,7 @@
 // node crashes first. Both block, and are safe from any thread.
 namespace th::replica {
 
-// Erases the keys from `prefix` up to `end`, which starts with it, and leaves a mark outside every group's range.
+// Erases the keys from `prefix` up to `end`, which all start with it, and leaves a mark outside every group's range.
 Result<> clear_range(KeyValueStore& store, std::string_view prefix, std::string_view end);
 // The mark alone, for a range that was erased without one.
 Result<> mark_range(KeyValueStore& store, std::string_view prefix);

@@ -125,6 +125,10 @@ class Keys {
   bool is_record(std::string_view key) const {
     return key.starts_with(results_begin()) || is_key_record(key) || is_long_key_record(key) || is_forwarding(key);
   }
+  // Of all such keys. Those that name a result come before it.
+  std::vector<Bytes> record_prefixes() const {
+    return {key_records_begin(), long_key_records_begin(), prefix_ + 'n', results_begin()};
+  }
 
  private:
   static constexpr std::size_t kResultKeyBytes = 2 + 2 * sizeof(std::uint64_t);

@@ -15,8 +15,11 @@ Result<Bytes> without_epoch(std::string_view value) {
 
 class Cutter {
  public:
-  Cutter(ObjectStore& store, std::string folder, GroupId group, std::vector<CheckpointFile> files, Term& newest)
-      : store_(&store), folder_(std::move(folder)), keys_(group), files_(std::move(files)), newest_(&newest) {}
+  Cutter(ObjectStore& store, std::string folder, GroupId group, std::vector<CheckpointFile> files, Level level,
+         Term& newest)
+      : store_(&store), folder_(std::move(folder)), keys_(group), files_(std::move(files)), newest_(&newest) {
+    step_.starts_anew.set(level, true);
+  }
 
   Result<bool> operator()(StepSink& sink) {
     if (next_ == files_.size()) {
@@ -71,15 +74,15 @@ class Cutter {
 }  // namespace
 
 Result<StepCutter> open_results(ObjectStore& store, const std::string& folder, GroupId group,
-                                const Checkpoint& checkpoint, Term& newest) {
+                                const Checkpoint& checkpoint, Level level, Term& newest) {
   std::ignore = TH_TRY(decode_versioned<CheckpointMeta>(checkpoint.meta, folder));
-  return StepCutter(Cutter(store, folder, group, checkpoint.files, newest));
+  return StepCutter(Cutter(store, folder, group, checkpoint.files, level, newest));
 }
 
 Result<Term> cut_results(ObjectStore& store, const std::string& folder, GroupId group, const Checkpoint& checkpoint,
                          StepSink& sink) {
   Term newest;
-  StepCutter cutter = TH_TRY(open_results(store, folder, group, checkpoint, newest));
+  StepCutter cutter = TH_TRY(open_results(store, folder, group, checkpoint, kFirstLevel, newest));
   TH_TRY(cut_all(cutter, sink));
   return newest;
 }

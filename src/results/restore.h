@@ -20,6 +20,7 @@ struct RestoredRecords {
   std::optional<State> state;
   std::vector<Bytes> commands;
   bool is_last = false;
+  Since<4, bool> starts_anew;  // The group first forgets all its records, as a standby's does for each fill.
 };
 
 // The steps come in this order. The first two return the term of the newest call among theirs.
@@ -27,9 +28,10 @@ struct RestoredRecords {
 // Holds one file at a time, and blocks.
 Result<Term> cut_results(ObjectStore& store, const std::string& folder, GroupId group, const Checkpoint& checkpoint,
                          StepSink& sink);
-// The same, a file at a time. `newest` is set at the end. It and the store outlive the cutter.
+// The same, a file at a time, in place of what the group has. `level` is its cluster's. `newest` is set at the end.
+// It and the store outlive the cutter.
 Result<StepCutter> open_results(ObjectStore& store, const std::string& folder, GroupId group,
-                                const Checkpoint& checkpoint, Term& newest);
+                                const Checkpoint& checkpoint, Level level, Term& newest);
 Result<Term> cut_commands(std::vector<Bytes> commands, StepSink& sink);
 Result<> cut_ending(StepSink& sink);
 

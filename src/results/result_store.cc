@@ -284,14 +284,17 @@ class ResultStore::Batch {
 
   Result<Bytes> take_step(const RestoreStep& step) {
     std::vector<ResultCommand> commands;
+    Result<> cleared;
     const auto take = [&](results::RestoredRecords body) -> Result<> {
       std::vector<ResultCommand> decoded;
       for (const Bytes& bytes : body.commands) decoded.push_back(TH_TRY(decode_entry<ResultCommand>(bytes)));
+      if (*body.starts_anew) cleared = forget_records();
       TH_TRY(restore(std::move(body)));
       commands = std::move(decoded);
       return {};
     };
     Bytes outcome = apply_step<results::RestoredRecords>(step, progress.restored_steps, take);
+    TH_TRY(cleared);
     progress.noted_after = progress.index;
     store_.recent_keys_ = results::RecentKeys(progress.index);
     for (ResultCommand& command : commands) {
@@ -300,6 +303,19 @@ class ResultStore::Batch {
       if (!std::holds_alternative<RestoreStep>(command)) std::ignore = TH_TRY(run(std::move(command)));
     }
     return outcome;
+  }
+
+  // They may have been erased or lost in the primary. After a crash, this step is applied again.
+  Result<> forget_records() {
+    std::erase_if(changes_, [this](const auto& change) { return store_.keys_.is_record(change.key); });
+    positions_.clear();
+    indexed_ = 0;
+    for (const Bytes& prefix : store_.keys_.record_prefixes()) {
+      Bytes end = prefix;
+      ++end.back();
+      TH_TRY(replica::clear_range(store_.env_.key_values, prefix, end));
+    }
+    return {};
   }
 
   Result<> restore(results::RestoredRecords restored) {

@@ -67,7 +67,8 @@ def test_any_damaged_or_missing_file_is_refused_before_anything_changes(
         source.cli("archive", "start", folder)  # Waits until it has caught up.
     source.cli("archive", "stop")
     source.down()
-    needed = [path for path in files_in(folder) if path.suffix != ".draft" and path.name != "spare-label"]
+    unused = ("spare-label", "stopped")  # By a restore.
+    needed = [path for path in files_in(folder) if path.suffix != ".draft" and path.name not in unused]
     assert {path.relative_to(folder).parts[0] for path in needed} == {"label", "bases", "blocks", "heads", "logs"}
     whole = tallyhost("restore", "--check", folder).stdout
     for path in needed:

@@ -18,7 +18,7 @@ struct Fill::Stream {
     if (!cutter) {
       cutter = TH_TRY(kind_of(group) == GroupKind::partition
                           ? open_partition(store, folder, checkpoint)
-                          : results::open_results(store, folder, group, checkpoint, newest_term));
+                          : results::open_results(store, folder, group, checkpoint, level, newest_term));
     }
     StepSink sink = [this](Bytes body) {
       bodies.push_back(std::move(body));
@@ -32,6 +32,7 @@ struct Fill::Stream {
   std::string folder;
   Checkpoint checkpoint;
   std::uint64_t count = 0;  // The group's.
+  Level level = kFirstLevel;
   StepCutter cutter;
   bool has_more = true;
   std::deque<Bytes> bodies;
@@ -40,10 +41,11 @@ struct Fill::Stream {
 };
 
 // The results are read in any case, for their newest term.
-Fill::Fill(std::shared_ptr<Connection> connection, StepSender& sender, std::uint32_t number, Epoch era, Base base,
-           StepSender::Counts counts, Fn<void(Term)> done)
+Fill::Fill(std::shared_ptr<Connection> connection, StepSender& sender, Level level, std::uint32_t number, Epoch era,
+           Base base, StepSender::Counts counts, Fn<void(Term)> done)
     : connection_(std::move(connection)),
       sender_(sender),
+      level_(level),
       number_(number),
       era_(era),
       base_(std::move(base)),
@@ -60,7 +62,7 @@ void Fill::begin_next() {
   const GroupId group = next.key();
   ++running_;
   cut(std::make_shared<Stream>(group, fmt::format("{}/{}", name_in(kBlocks, era_), group), base_.groups[group.value],
-                               next.mapped()));
+                               next.mapped(), level_));
 }
 
 void Fill::cut(const std::shared_ptr<Stream>& stream) {

@@ -9,8 +9,8 @@ namespace th::archive {
 class Fill {
  public:
   // `done` gets the term of the newest call. The sender outlives it, and it ends with the connection.
-  Fill(std::shared_ptr<Connection> connection, StepSender& sender, std::uint32_t number, Epoch era, Base base,
-       StepSender::Counts counts, Fn<void(Term)> done);
+  Fill(std::shared_ptr<Connection> connection, StepSender& sender, Level level, std::uint32_t number, Epoch era,
+       Base base, StepSender::Counts counts, Fn<void(Term)> done);
 
   std::size_t groups_left() const { return waiting_.size() + running_; }
 
@@ -23,6 +23,7 @@ class Fill {
 
   std::shared_ptr<Connection> connection_;
   StepSender& sender_;
+  const Level level_;
   const std::uint32_t number_;
   const Epoch era_;
   const Base base_;

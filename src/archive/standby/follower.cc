@@ -15,6 +15,7 @@ constexpr Duration kPollGap = 250ms;
 // A successor reads this much of the archive again. Each note is a version of the catalog, which every node stores.
 constexpr Duration kLongestUnnoted = 15s;
 constexpr Duration kFenceTimeout = 2s;
+constexpr Duration kMarkRetryPause = 1s;
 
 Bytes last_step_of(GroupId group, const std::vector<PutTable>& tables) {
   Bytes last;
@@ -63,6 +64,8 @@ void Follower::resume() {
   const bool is_filled = std::ranges::all_of(position_.counts, [this](const auto& one) {
     return step_count::fill_of(one.second) == position_.fill && !step_count::is_filling(one.second);
   });
+  backlog_ = std::make_shared<Backlog>(context_.env);
+  stretch_ = {.next = position_.cursor};
   stored().stage >= Stage::catching_up&& is_filled ? read() : choose_base();
 }
 
@@ -80,6 +83,7 @@ void Follower::choose_base() {
 
 void Follower::fill(const Span& span) {
   if (is_ending_) return;
+  has_caught_up_ = false;
   const bool goes_on = stored().stage == Stage::filling && span.base == position_.cursor.base;
   for (const auto& [group, count] : position_.counts)
     position_.fill = std::max(position_.fill, step_count::fill_of(count));
@@ -110,8 +114,8 @@ void Follower::fill(const Span& span) {
       advance(Stage::catching_up, [this] { probe([this] { resume(); }); });
     };
     advance(Stage::filling, [this, era = span.era, base = std::move(base), filled]() mutable {
-      fill_ =
-          std::make_unique<Fill>(connection_, sender_, position_.fill, era, std::move(base), position_.counts, filled);
+      fill_ = std::make_unique<Fill>(connection_, sender_, context_.env.level, position_.fill, era, std::move(base),
+                                     position_.counts, filled);
     });
   });
 }
@@ -120,21 +124,45 @@ void Follower::fill(const Span& span) {
 // step of this leader can take a group beyond the cut at which that promotes the standby.
 void Follower::read() {
   if (is_ending_) return;
-  const Instant read_at = context_.env.loop.now();
-  const auto work = [label = stored().label, from = position_, level = context_.env.level.load(),
-                     awaits_end = stored().stage == Stage::asked](ObjectStore& store) {
-    return read_cut(store, label, from, level, awaits_end);
+  const auto work = [label = stored().label, whole = position_.cursor, next = stretch_.next, backlog = backlog_,
+                     level = context_.env.level.load(), wants_marks = stored().awaits_primary](ObjectStore& store) {
+    return read_stretch(store, label, whole, next, *backlog, level, wants_marks);
   };
-  connection_->run(work, [this, read_at](Cut found) {
-    auto go_on = [this, read_at, cut = std::make_shared<Cut>(std::move(found))](const std::vector<Fenced>& fenced) {
+  Loop& loop = context_.env.loop;
+  connection_->run(work, [this, &loop, began = loop.now(), began_us = loop.wall_us(),
+                          is_asked = is_being_promoted(stored())](Stretch found) {
+    stretch_ = std::move(found);
+    if (!stretch_.new_base) promotion_.note_head(stretch_, began, loop.now(), is_asked);
+    if (stretch_.end) stretch_.end->cursor.time_us = time_of(stretch_, began_us);
+    auto take = [this](const std::vector<Fenced>& fenced) {
       if (!fenced[0].passed || fenced[0].hint.term != term_)
         return connection_->end({Code::unavailable, "no_leader", "the catalog has no leader"});
       if (is_ending_ || is_outdated()) return;
-      if (cut->new_base) return fill(*cut->new_base);
-      compile(cut->reached.primary, [this, cut, read_at] { apply(cut, 0, read_at); });
+      if (stretch_.new_base) return fill(*stretch_.new_base);
+      stretch_.end ? take_cut() : read();
     };
-    context_.replicas.fence({kCatalogGroup}, kFenceTimeout, connection_->guard(std::move(go_on)));
+    context_.replicas.fence({kCatalogGroup}, kFenceTimeout, connection_->guard(std::move(take)));
   });
+}
+
+// The primary's clocks may be ahead. Of a point in the future, all that is known is that it was taken after its
+// forerunner had been stored. That is about when the standby found the forerunner, if it has kept up.
+std::int64_t Follower::time_of(const Stretch& stretch, std::int64_t read_us) {
+  const Point point = stretch.end->point;
+  if (std::exchange(dated_, point.epoch) == point.epoch) return position_.cursor.time_us;
+  const std::int64_t forerunner_us = std::exchange(dated_us_, stretch.is_latest ? read_us : 0);
+  const bool is_ahead = point.time_us > context_.env.loop.wall_us();
+  return std::max(position_.cursor.time_us, is_ahead ? forerunner_us : point.time_us);
+}
+
+void Follower::take_cut() {
+  if (is_ending_) return;
+  const auto work = [backlog = backlog_, from = position_, level = context_.env.level.load()]() -> Result<Cut> {
+    Cut cut = TH_TRY(backlog->next_cut(from));
+    TH_TRY(check_level_of(*cut.primary, level));
+    return cut;
+  };
+  connection_->compute(work, [this](const Cut& cut) { compile(cut.primary, [this, cut] { take_steps(cut); }); });
 }
 
 void Follower::compile(std::shared_ptr<const Catalog> primary, Task then) {
@@ -146,7 +174,6 @@ void Follower::compile(std::shared_ptr<const Catalog> primary, Task then) {
         is_changing_ = true;
         auto compiled = [this, primary, &name, then = std::move(then)](const Result<ServiceVersion>& made) mutable {
           is_changing_ = false;
-          heard_at_ = context_.env.loop.now();
           if (made) return compile(std::move(primary), std::move(then));
           connection_->end(
               {made.error().code, made.error().reason, fmt::format("service {}: {}", name, made.error().detail)});
@@ -160,35 +187,77 @@ void Follower::compile(std::shared_ptr<const Catalog> primary, Task then) {
   then();
 }
 
-void Follower::apply(const std::shared_ptr<Cut>& cut, std::size_t round, Instant read_at) {
+void Follower::take_steps(Cut cut) {
   if (is_ending_) return;
   is_changing_ = true;
-  if (round == cut->rounds.size()) return end_cut(*cut, read_at);
-  sender_.send(cut->rounds[round], [this, cut, round, read_at](const StepSender::Counts& counts) {
+  connection_->compute([backlog = backlog_, from = position_] { return backlog->next_steps(from); },
+                       [this, cut = std::move(cut)](Steps steps) {
+                         position_.cursor.newest_term = std::max(position_.cursor.newest_term, steps.newest_term);
+                         auto then = [this, cut, has_more = steps.has_more] {
+                           has_more ? take_steps(cut) : end_cut(cut);
+                         };
+                         send(std::make_shared<Steps>(std::move(steps)), 0, std::move(then));
+                       });
+}
+
+void Follower::send(const std::shared_ptr<Steps>& steps, std::size_t round, Task then) {
+  if (round == steps->rounds.size()) return then();
+  sender_.send(steps->rounds[round], [this, steps, round, then = std::move(then)](StepSender::Counts counts) mutable {
     // A predecessor's late step may have come between.
     const auto has_landed = [&](const GroupStep& one) { return counts.at(one.group) == one.step.leap->to; };
-    if (std::ranges::all_of(cut->rounds[round], has_landed)) return apply(cut, round + 1, read_at);
-    probe([this] { resume(); });
+    if (!std::ranges::all_of(std::exchange(steps->rounds[round], {}), has_landed)) return probe([this] { resume(); });
+    for (const auto& [group, count] : counts) position_.counts[group] = count;
+    send(steps, round + 1, std::move(then));
   });
 }
 
-void Follower::end_cut(const Cut& cut, Instant read_at) {
-  const Instant now = context_.env.loop.now();
-  const Epoch before = std::exchange(written_, cut.written);
-  if ((before && before != cut.written) || !cut.rounds.empty()) heard_at_ = now;
-  position_ = cut.reached;
-  const bool is_whole = position_.is_at_point && position_.cursor.segment >= position_.cursor.opens_at;
-  auto go_on = [this, is_whole, read_at, is_latest = cut.is_latest, is_the_end = cut.is_the_end] {
+void Follower::end_cut(const Cut& cut) {
+  StandbyCursor& cursor = position_.cursor;
+  const Term newest_term = cursor.newest_term;
+  if (cut.is_last) cursor = stretch_.end->cursor;
+  cursor.newest_term = newest_term;
+  cursor.catalog_index = cut.catalog_index;
+  position_.primary = cut.primary;
+  const bool is_whole = cursor.segment >= cursor.opens_at;
+  auto then = [this, is_whole, is_last = cut.is_last] {
     is_changing_ = false;
-    has_all_ = is_the_end;
-    if (is_whole) on_cut_(position_.cursor.time_us);
-    if (is_latest) current_at_ = read_at;
-    context_.env.loop.start_timer(is_latest ? kPollGap : 0us, connection_->guard([this] { read(); }));
+    if (!is_last) return take_cut();
+    if (!is_whole) return read();
+    on_cut_(position_.cursor.time_us);
+    go_on();
   };
+  const bool is_unnoted = context_.env.loop.now() - stored_at_ >= kLongestUnnoted;
   const bool has_news = position_.primary != stored_primary_ || stored().stage < Stage::following ||
-                        position_.cursor.newest_term != stored().cursor.newest_term ||
-                        (now - stored_at_ >= kLongestUnnoted && position_.cursor.time_us != stored().cursor.time_us);
-  is_whole&& has_news ? advance(Stage::following, go_on) : go_on();
+                        cursor.newest_term != stored().cursor.newest_term || cursor.span != stored().cursor.span ||
+                        (is_unnoted && cursor.time_us != stored().cursor.time_us);
+  is_whole&& has_news ? advance(Stage::following, then) : then();
+}
+
+void Follower::go_on() {
+  using enum Promotion::Step;
+  has_caught_up_ = has_caught_up_ || stretch_.is_latest;
+  const Result<Promotion::Step> step = promotion_.next(stretch_, *position_.primary, stored().awaits_primary);
+  if (step == ask_primary) return ask_to_stop();
+  awaited_ = step ? "" : step.error().detail;
+  has_all_ = step == end_with_all;
+  step.value_or(read_on) == read_on ? read_after(stretch_.is_latest ? kPollGap : 0us) : promote();
+}
+
+// The standby follows on while the primary cannot be asked.
+void Follower::ask_to_stop() {
+  const auto work =
+      [own = Successor{stored().label, context_.cluster.catalog()->cluster}](ObjectStore& store) -> Result<Result<>> {
+    return Result<Result<>>(std::in_place, ask_to_hand_over(store, own, TH_TRY(read_followed_head(store, own.label))));
+  };
+  connection_->run(work, [this](const Result<>& asked) {
+    awaited_ = asked ? "" : asked.error().detail;
+    if (asked) promotion_.note_mark(context_.env.loop.now());
+    read_after(asked ? kPollGap : kMarkRetryPause);
+  });
+}
+
+void Follower::read_after(Duration pause) {
+  context_.env.loop.start_timer(pause, connection_->guard([this] { read(); }));
 }
 
 void Follower::advance(Stage stage, Task then) {
@@ -206,8 +275,6 @@ void Follower::advance(Stage stage, Task then) {
 
 void Follower::promote() {
   if (std::exchange(is_ending_, true)) return;
-  // Without the rest of its cut, a catalog may name a table whose rows have not all come.
-  if (!position_.is_at_point) position_.primary = stored_primary_;
   position_.fill = stored().fill;
   position_.cursor.time_us = context_.cluster.standby_time_us();
   advance(Stage::ending, [this] { open_groups(); });

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "archive/standby/cut.h"
 #include "archive/standby/fill.h"
+#include "archive/standby/promotion.h"
 #include "deploy/deployer.h"
 
 namespace th::archive {
@@ -15,20 +15,17 @@ class Follower {
   Follower(Context context, Deployer& deployer, Result<Place> place, Fn<void(std::int64_t time_us)> on_cut);
   ~Follower() { connection_->end({}); }
 
-  // Takes no more of the archive, and makes the cluster a primary. It must not be changing the standby.
+  // Takes no more of the archive, and makes the cluster a primary. It must be whole, and not be changing the standby.
   void promote();
 
   const Connection& connection() const { return *connection_; }
-  std::string trouble() const { return sender_.trouble(); }
+  std::string trouble() const { return sender_.trouble().empty() ? awaited_ : sender_.trouble(); }
   // Whether the catalog or some groups have a part of a cut.
   bool is_changing() const { return is_changing_; }
-  // When it last got further, or saw that the primary had written the archive.
-  Instant heard_at() const { return heard_at_; }
-  // When it began the last reading after which it had all that the archive has.
-  std::optional<Instant> current_at() const { return current_at_; }
+  // Whether it has had all that the archive has.
+  bool has_caught_up() const { return has_caught_up_; }
   // Whether the operator has changed the standby since it began.
   bool is_outdated() const { return stored().turn > turn_; }
-  bool has_all() const { return has_all_; }
 
  private:
   const Standby& stored() const { return *context_.cluster.catalog()->standby; }
@@ -38,8 +35,14 @@ class Follower {
   void fill(const Span& span);
   void read();
   void compile(std::shared_ptr<const Catalog> primary, Task then);
-  void apply(const std::shared_ptr<Cut>& cut, std::size_t round, Instant read_at);
-  void end_cut(const Cut& cut, Instant read_at);
+  std::int64_t time_of(const Stretch& stretch, std::int64_t read_us);
+  void take_cut();
+  void take_steps(Cut cut);
+  void send(const std::shared_ptr<Steps>& steps, std::size_t round, Task then);
+  void end_cut(const Cut& cut);
+  void go_on();
+  void ask_to_stop();
+  void read_after(Duration pause);
   void advance(Standby::Stage stage, Task then);
   void open_groups();
 
@@ -54,9 +57,13 @@ class Follower {
   std::shared_ptr<const Catalog> stored_primary_;
   std::unique_ptr<Fill> fill_;
   Instant stored_at_;
-  Instant heard_at_;
-  Epoch written_;
-  std::optional<Instant> current_at_;
+  std::shared_ptr<Backlog> backlog_;
+  Stretch stretch_;            // The last that was read.
+  Epoch dated_;                // The last point that was given a time.
+  std::int64_t dated_us_ = 0;  // When the reading began that found it.
+  Promotion promotion_;
+  std::string awaited_;  // By the promotion.
+  bool has_caught_up_ = false;
   bool is_changing_ = false;
   bool is_ending_ = false;
   bool has_all_ = false;

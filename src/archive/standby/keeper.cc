@@ -17,10 +17,8 @@ constexpr Duration kPurgeRetryPause = 5s;
 constexpr Duration kLongestSilence = 60s;  // Of the store.
 constexpr Duration kLongestVisit = 8s;
 constexpr Duration kNotableLag = 10s;
-// A primary that is alive writes its archive within this time, also across a failover.
-constexpr Duration kSilenceOfTheDead = 8s;
-// And it hands over within this, unless it is of an earlier release or lacks a leader.
-constexpr Duration kLongestHandover = 20s;
+// For how long a promotion without the archive bears with one that fails, or gives no byte.
+constexpr Duration kPatienceWithout = 8s;
 
 struct StandbyTime {
   static constexpr MessageKind kKind{905, Lane::calls};
@@ -49,13 +47,7 @@ Result<BeginStandby> inspect(ObjectStore& store, const std::string& place, const
   return BeginStandby{place, label.id, label.cluster, primary.partitions};
 }
 
-Result<> ask_to_hand_over(ObjectStore& store, const Successor& own) {
-  std::ignore = TH_TRY(read_followed_head(store, own.label));
-  const std::optional<Successor> first = TH_TRY(read_mark<Successor>(store, kSuccessorName, own.label));
-  if (first && first->cluster != own.cluster)
-    return fail(Code::conflict, "other_successor", "another standby has been promoted from it");
-  return write(store, kSuccessorName, own);
-}
+bool has_work(const Catalog& catalog) { return catalog.is_standby() || owes_purge(catalog); }
 
 }  // namespace
 
@@ -69,7 +61,7 @@ StandbyKeeper::StandbyKeeper(Context context, Deployer& deployer, Opener open, F
     context_.cluster.note_standby_time(heard.catalog_version, heard.time_us);
   });
   const auto wake = [this] {
-    if (context_.cluster.catalog()->is_standby() && !timer_.pending()) timer_.start(0us, [this] { tick(); });
+    if (has_work(*context_.cluster.catalog()) && !timer_.pending()) timer_.start(0us, [this] { tick(); });
   };
   context.cluster.on_catalog(wake);
   lag_gauge(context.env).Set(0);
@@ -90,14 +82,16 @@ void StandbyKeeper::begin(const std::string& place, ChangeOrigin origin, Done<Un
       unless_hung<BeginStandby>(context_.env.loop, kLongestVisit, std::move(change)));
 }
 
+// It only looks. The follower leaves the mark, once nothing can refuse the promotion any more.
 void StandbyKeeper::promote(bool awaits_primary, ChangeOrigin origin, Done<Unheard> done) {
-  // The primary must not stop for a promotion that is refused.
   Catalog trial = *context_.cluster.catalog();
   if (Result<> possible = apply_change(trial, AskPromotion{}); !possible)
     return done(std::unexpected(possible.error()));
   auto change = [this, awaits_primary, origin = std::move(origin),
                  done = std::move(done)](const Result<>& asked) mutable {
     if (asked) return context_.cluster.change(AskPromotion{awaits_primary}, std::move(done), std::move(origin));
+    if (asked.error().reason == kOtherSuccessor || asked.error().reason == kArchiveStopped)
+      return done(std::unexpected(asked.error()));
     done(fail(
         Code::conflict, "archive_unreached",
         "the primary cannot be told through its archive: {}; make sure that it is stopped, and give --without-archive",
@@ -108,8 +102,8 @@ void StandbyKeeper::promote(bool awaits_primary, ChangeOrigin origin, Done<Unhea
   if (!opened) return change(std::unexpected(opened.error()));
   opened->run(
       context_.env,
-      [own = Successor{trial.standby->label, trial.cluster}](ObjectStore& store) {
-        return ask_to_hand_over(store, own);
+      [own = Successor{trial.standby->label, trial.cluster}](ObjectStore& store) -> Result<> {
+        return check_successor(store, own, TH_TRY(read_followed_head(store, own.label)));
       },
       unless_hung<void>(context_.env.loop, kLongestVisit, std::move(change)));
 }
@@ -117,31 +111,30 @@ void StandbyKeeper::promote(bool awaits_primary, ChangeOrigin origin, Done<Unhea
 void StandbyKeeper::tick() {
   const std::shared_ptr<const Catalog> catalog = context_.cluster.catalog();
   const Instant now = context_.env.loop.now();
-  const bool leads = catalog->is_standby() && context_.replicas.leads(kCatalogGroup);
+  const bool leads = has_work(*catalog) && context_.replicas.leads(kCatalogGroup);
   const auto term = leads ? std::optional(context_.replicas.hint(kCatalogGroup).term) : std::nullopt;
   if (std::exchange(term_, term) != term) {
     follower_.reset();
     trouble_.clear();
-    retry_at_ = purge_at_ = heard_at_ = now;
+    held_since_.reset();
+    retry_at_ = purge_at_ = now;
   }
-  if (catalog->standby->stage < Stage::asked) asked_at_.reset();
-  if (catalog->standby->stage >= Stage::asked && !asked_at_) asked_at_ = now;
+  if (!catalog->is_standby()) follower_.reset();
   if (follower_) watch_follower();
-  if (leads && !follower_ && now >= retry_at_) {
+  if (leads && catalog->is_standby() && !follower_ && now >= retry_at_) {
     follower_ = std::make_unique<Follower>(context_, deployer_, open_(catalog->standby->place),
                                            std::bind_front(&StandbyKeeper::spread_time, this));
   }
-  if (follower_ && may_promote()) follower_->promote();
+  if (follower_ && gives_up_on_archive()) follower_->promote();
   if (leads) purge_if_due();
   const bool is_filling = catalog->is_standby() && catalog->restoring;
   const std::int64_t lag_us =
       catalog->is_standby() ? context_.env.loop.wall_us() - context_.cluster.standby_time_us() : 0;
   lag_gauge(context_.env).Set(is_filling ? std::numeric_limits<double>::infinity() : static_cast<double>(lag_us) / 1e6);
-  if (catalog->is_standby()) timer_.start(kTickInterval, [this] { tick(); });
+  if (has_work(*catalog)) timer_.start(kTickInterval, [this] { tick(); });
 }
 
 void StandbyKeeper::watch_follower() {
-  heard_at_ = std::max(heard_at_, follower_->heard_at());
   const Connection& connection = follower_->connection();
   std::optional<Error> ending = connection.ending();
   if (connection.silence() > kLongestSilence) ending = {Code::io, "io", Place::kHangs};
@@ -149,12 +142,16 @@ void StandbyKeeper::watch_follower() {
   if (!ending) return;
   if (trouble_ != ending->detail) log::warn("the standby is held up: {}", ending->detail);
   trouble_ = ending->detail;
-  retry_at_ = context_.env.loop.now() + kRetryPause;
+  const Instant now = context_.env.loop.now();
+  held_since_ = held_since_.value_or(now);
+  held_for_ = now - *held_since_;
+  retry_at_ = now + kRetryPause;
   follower_.reset();
 }
 
 void StandbyKeeper::spread_time(std::int64_t time_us) {
   trouble_.clear();
+  held_since_.reset();
   const Catalog& catalog = *context_.cluster.catalog();
   context_.cluster.note_standby_time(catalog.version, time_us);
   for (const NodeId node : catalog.current_nodes()) {
@@ -162,21 +159,18 @@ void StandbyKeeper::spread_time(std::int64_t time_us) {
   }
 }
 
-bool StandbyKeeper::may_promote() const {
-  if (!asked_at_ || follower_->is_changing()) return false;
-  const Instant now = context_.env.loop.now();
-  const bool is_current = follower_->current_at() >= asked_at_;
-  const bool is_silent = now - heard_at_ >= kSilenceOfTheDead;
-  if (!is_current) return is_silent && now - *asked_at_ >= kSilenceOfTheDead;
-  return follower_->has_all() || !context_.cluster.catalog()->standby->awaits_primary || is_silent ||
-         now - *asked_at_ >= kLongestHandover;
+bool StandbyKeeper::gives_up_on_archive() const {
+  const Standby& standby = *context_.cluster.catalog()->standby;
+  if (!is_being_promoted(standby) || standby.awaits_primary || standby.stage < Stage::following) return false;
+  if (follower_->is_changing()) return false;
+  return (held_since_ && held_for_ >= kPatienceWithout) || follower_->connection().silence() >= kPatienceWithout;
 }
 
 // The logs of this cluster have the deleted rows, also if it has been filled again since.
 void StandbyKeeper::purge_if_due() {
   const Catalog& catalog = *context_.cluster.catalog();
   const Epoch owed = catalog.standby->primary_purge;
-  if (is_purging_ || catalog.restoring || owed <= *catalog.last_purge || context_.env.loop.now() < purge_at_) return;
+  if (is_purging_ || catalog.restoring || !owes_purge(catalog) || context_.env.loop.now() < purge_at_) return;
   is_purging_ = true;
   auto end = [this](const Result<>& noted) {
     is_purging_ = false;
@@ -191,9 +185,9 @@ void StandbyKeeper::purge_if_due() {
 }
 
 std::optional<ArchiveReport> StandbyKeeper::report() const {
-  if (!term_) return std::nullopt;
+  if (!term_ || !context_.cluster.catalog()->is_standby()) return std::nullopt;
   ArchiveReport report;
-  report.following = follower_ && follower_->current_at().has_value();
+  report.following = follower_ && follower_->has_caught_up();
   report.trouble = trouble_;
   if (follower_ && !follower_->trouble().empty()) report.trouble = follower_->trouble();
   if (follower_ && follower_->connection().silence() > kNotableLag / 2) report.trouble = Place::kHangs;
@@ -208,6 +202,10 @@ std::vector<Problem> diagnose_standby(const Catalog& catalog, const std::optiona
   if (*catalog.has_handed_over) {
     return {{"critical", "This cluster has handed over to its standby",
              "It refuses all work for good. Stop it once `tallyhost promote` has ended there."}};
+  }
+  if (!catalog.is_standby() && owes_purge(catalog)) {
+    return {{"warning", "The old primary's last purge has yet to reach this cluster's files",
+             "It does so by itself, once every node answers. An archive then loses its earlier times."}};
   }
   if (!catalog.is_standby()) return {};
   if (!report) return {{"warning", "No node follows the archive", "It goes on once the catalog has a leader."}};
@@ -224,7 +222,7 @@ std::vector<Problem> diagnose_standby(const Catalog& catalog, const std::optiona
                         fmt::format("The standby is {} seconds behind{}", Duration(report->lag_us) / 1s, cause),
                         advice});
   }
-  if (catalog.standby->primary_purge > *catalog.last_purge) {
+  if (owes_purge(catalog)) {
     problems.push_back({"warning",
                         "The primary's last purge has yet to reach the standby's files" +
                             (report->loss.empty() ? "" : ": " + report->loss),

@@ -5,13 +5,13 @@
 
 namespace th::archive {
 
-// A node's part in a standby. While this node leads the catalog of one, it keeps a Follower at work, has the files
-// purged after the primary's, and decides when a promotion has waited for long enough. Loop thread only.
+// A node's part in a standby. While this node leads the catalog of one, it keeps a Follower at work, and has the
+// files purged after the primary's, also once it has been promoted. Loop thread only.
 class StandbyKeeper {
  public:
   using Opener = Fn<Result<Place>(const std::string& place)>;
 
-  // `purge` takes what was deleted off every disk.
+  // `purge` takes what was deleted off every disk, and out of a primary's archive.
   StandbyKeeper(Context context, Deployer& deployer, Opener open, Fn<void(Done<Unheard>)> purge);
 
   // Both run on any node, and succeed once the catalog has the change.
@@ -26,7 +26,7 @@ class StandbyKeeper {
   void watch_follower();
   void spread_time(std::int64_t time_us);
   void purge_if_due();
-  bool may_promote() const;
+  bool gives_up_on_archive() const;
 
   Context context_;
   Deployer& deployer_;
@@ -38,8 +38,8 @@ class StandbyKeeper {
   std::unique_ptr<Follower> follower_;
   Instant retry_at_;
   std::string trouble_;
-  Instant heard_at_;  // See Follower::heard_at().
-  std::optional<Instant> asked_at_;
+  std::optional<Instant> held_since_;  // The first failure since the last cut,
+  Duration held_for_{};                // and the time from that to the latest.
   bool is_purging_ = false;
   Instant purge_at_;
   std::string purge_trouble_;

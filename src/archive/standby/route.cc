@@ -17,7 +17,7 @@ std::uint64_t next_segment(const Head& head, const StandbyCursor& cursor) {
 bool leads_on(const Head& head, std::size_t at, const StandbyCursor& cursor, std::uint64_t segment) {
   const Span& span = head.spans[at];
   if (segment < span.first_segment || segment > span.end_segment || span.base < cursor.base) return false;
-  if (segment > span.first_segment || span.base == cursor.base) return true;
+  if (segment > span.first_segment || span.base == cursor.base || span.base == *cursor.span) return true;
   return at > 0 && head.spans[at - 1].until.epoch == span.from.epoch && leads_on(head, at - 1, cursor, segment);
 }
 

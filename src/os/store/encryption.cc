@@ -56,6 +56,7 @@ class KeyedStore final : public ObjectStore {
   KeyedStore(std::shared_ptr<ObjectStore> store, const StoreKey& key) : store_(std::move(store)), key_(key) {}
 
   bool is_encrypted() const override { return key_.secret.has_value(); }
+  std::uint64_t moved_bytes() const override { return store_->moved_bytes(); }
   Result<> create() override { return store_->create(); }
   Result<std::vector<std::string>> list(const std::string& folder) override { return store_->list(folder); }
   Result<> remove(const std::string& name) override { return store_->remove(name); }

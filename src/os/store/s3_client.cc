@@ -70,6 +70,17 @@ std::size_t append(const char* data, std::size_t /*one*/, std::size_t size, void
   return size;
 }
 
+struct Progress {
+  std::atomic<std::uint64_t>& total_bytes;
+  curl_off_t counted_bytes = 0;
+};
+
+int count(void* data, curl_off_t /*to_receive*/, curl_off_t received, curl_off_t /*to_send*/, curl_off_t sent) {
+  auto& progress = *static_cast<Progress*>(data);
+  progress.total_bytes += received + sent - std::exchange(progress.counted_bytes, received + sent);
+  return 0;
+}
+
 // Only the code is shown, since the rest may repeat the request's headers.
 std::unexpected<Error> refusal(long status, const Bytes& body) {
   pugi::xml_document document;
@@ -77,6 +88,7 @@ std::unexpected<Error> refusal(long status, const Bytes& body) {
   const std::string_view name = document.child("Error").child_value("Code");
   Code code = Code::io;
   if (status == 404 && name != "NoSuchBucket" && name != "NoSuchUpload") code = Code::not_found;
+  if (status == 416) code = Code::corrupt;  // The object is shorter than it must be.
   if (status == 409 || status == 412) code = Code::conflict;
   if (status == 200 || status == 429 || status >= 500 || name == "RequestTimeout") code = Code::unavailable;
   const bool is_elsewhere = status / 100 == 3 || name == "AuthorizationHeaderMalformed";
@@ -127,6 +139,10 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
   set(CURLOPT_LOW_SPEED_TIME, kLongestStallS);
   set(CURLOPT_WRITEFUNCTION, append);
   set(CURLOPT_WRITEDATA, &response.body);
+  Progress progress{moved_bytes_};
+  set(CURLOPT_NOPROGRESS, 0L);
+  set(CURLOPT_XFERINFOFUNCTION, count);
+  set(CURLOPT_XFERINFODATA, &progress);
   if (const CURLcode outcome = curl_easy_perform(curl); outcome != CURLE_OK)
     return fail(Code::unavailable, "s3", "{}", curl_easy_strerror(outcome));
   answered_ = true;

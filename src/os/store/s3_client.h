@@ -34,6 +34,8 @@ class S3Client {
   // with Code::io. No error shows a credential.
   Result<Response> send(const Request& request);
 
+  // By all requests so far, also by those under way.
+  std::uint64_t moved_bytes() const { return moved_bytes_; }
   std::string url_of(const std::string& key) const { return fmt::format("s3://{}/{}", bucket_, key); }
 
  private:
@@ -44,6 +46,7 @@ class S3Client {
   const std::string bucket_;
   const Duration patience_;
   std::atomic<bool> answered_ = false;
+  std::atomic<std::uint64_t> moved_bytes_ = 0;
   std::mutex mutex_;
   std::vector<Handle> idle_;  // Each keeps its connection.
 };

@@ -19,7 +19,7 @@ namespace {
 
 constexpr std::uint64_t kPartBytes = 16_MiB;  // What a failed request repeats. S3 takes 10,000 parts.
 constexpr std::size_t kKeysOfADelete = 1000;  // S3's limit.
-constexpr unsigned kReadsAtOnce = 16;         // With 20 ms a request, 800 small objects a second.
+constexpr std::uint64_t kAheadBytes = 3_MiB;  // Of each object that is read ahead.
 
 std::string text_of(const pugi::xml_document& document) {
   std::ostringstream text;
@@ -74,13 +74,25 @@ class S3Store final : public ExternalStore {
 
   Result<Bytes> get(const std::string& name) override { return TH_TRY(client_->send({.key = prefix_ + name})).body; }
 
+  std::uint64_t moved_bytes() const override { return client_->moved_bytes(); }
+
   Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names) override {
-    return [this, names = std::move(names), asked = 0UZ, coming = std::deque<std::future<Result<Bytes>>>()]() mutable {
-      for (; asked < names.size() && coming.size() < kReadsAtOnce; ++asked)
-        coming.push_back(std::async(std::launch::async, &S3Store::get, this, names[asked]));
-      Result<Bytes> next = coming.at(0).get();
+    using Coming = std::deque<std::future<Result<S3Client::Response>>>;
+    return [this, names = std::move(names), asked = 0UZ, coming = Coming()]() mutable -> Result<Bytes> {
+      for (; asked < names.size() && coming.size() < kReadsAtOnce; ++asked) {
+        const S3Client::Request request{.key = prefix_ + names[asked],
+                                        .headers = {fmt::format("Range: bytes=0-{}", kAheadBytes)}};
+        coming.push_back(std::async(std::launch::async, &S3Client::send, client_, request));
+      }
+      const std::string key = prefix_ + names.at(asked - coming.size());
+      Result<S3Client::Response> beginning = coming.front().get();
       coming.pop_front();
-      return next;
+      S3Client::Response object = TH_TRY(std::move(beginning));
+      if (object.body.size() != kAheadBytes + 1) return std::move(object.body);
+      // The last byte comes twice, as a range cannot be empty.
+      const std::string range = fmt::format("Range: bytes={}-", kAheadBytes);
+      Bytes rest = TH_TRY(client_->send({.key = key, .headers = {range, "If-Match: " + object.etag}})).body;
+      return std::move(rest.insert(0, object.body, 0, kAheadBytes));
     };
   }
 

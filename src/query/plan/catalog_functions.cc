@@ -260,8 +260,10 @@ constexpr std::array kFunctions{
     CatalogFunction{"set_config", 3, 3, set_setting},
     CatalogFunction{"pg_backend_pid", 0, 0,
                     [](const CatalogCall& call) { return call.terms.integer(call.objects.session().backend_pid); }},
-    CatalogFunction{"pg_is_in_recovery pg_relation_is_publishable", 0, 1,
-                    [](const CatalogCall& call) { return call.truth(false); }},
+    CatalogFunction{
+        "pg_is_in_recovery", 0, 0,
+        [](const CatalogCall& call) { return call.truth(call.objects.session().setting("in_hot_standby") == "on"); }},
+    CatalogFunction{"pg_relation_is_publishable", 0, 1, [](const CatalogCall& call) { return call.truth(false); }},
     CatalogFunction{"format_type", 2, 2, format_type},
     CatalogFunction{"pg_typeof", 1, 1, type_of_value},
     CatalogFunction{"pg_get_indexdef", 1, 3, index_definition},

@@ -1,0 +1,44 @@
+#include "archive/standby/promotion.h"
+
+namespace th::archive {
+namespace {
+
+// A primary that is alive writes its archive within this time, also across a failover, unless its link is slow.
+constexpr Duration kLeastSilence = 8s;
+constexpr Duration kMostSilence = 60s;
+constexpr Duration kPauseCountsFor = 10min;
+
+}  // namespace
+
+void Promotion::note_head(const Stretch& stretch, Instant began, Instant ended, bool is_asked) {
+  if (is_asked && !goal_) goal_ = stretch.latest;
+  if (std::exchange(written_, stretch.written) == stretch.written) {
+    same_until_ = began;
+    return;
+  }
+  if (const Duration pause = same_until_ - written_by_; pause > longest_pause_ || ended - paused_at_ > kPauseCountsFor)
+    std::tie(longest_pause_, paused_at_) = std::pair(pause, ended);
+  written_by_ = same_until_ = ended;
+}
+
+Duration Promotion::silence_of_the_dead() const { return std::clamp(2 * longest_pause_, kLeastSilence, kMostSilence); }
+
+Result<Promotion::Step> Promotion::next(const Stretch& stretch, const Catalog& primary, bool awaits_primary) const {
+  if (!goal_ || !stretch.end || !(stretch.is_latest || stretch.end->point.epoch >= *goal_)) return Step::read_on;
+  if (!awaits_primary) return Step::end;
+  if (!marked_at_) return Step::ask_primary;
+  if (!stretch.is_latest) return Step::read_on;
+  const std::optional<Epoch> last_write = stretch.marks.handed_over;
+  if (last_write && *last_write <= stretch.end->point.epoch) return Step::end_with_all;
+  const bool has_stopped = last_write || *primary.has_handed_over;
+  if (stretch.marks.is_stopped && !has_stopped) return archive_stopped();
+  if (same_until_ - std::max(written_by_, *marked_at_) < silence_of_the_dead()) {
+    if (primary.level >= kStandbyLevel) return Step::read_on;
+    return fail(Code::unavailable, "old_primary", "the primary is too old to hand over, and must be stopped");
+  }
+  if (!has_stopped) return Step::end;
+  return fail(Code::unavailable, "archive_behind",
+              "the primary has handed over, but its last writes have yet to reach the archive");
+}
+
+}  // namespace th::archive
