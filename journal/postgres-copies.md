@@ -28,8 +28,8 @@ pure functions in `pg_verdicts.cc`. Commit 305858cc is the last with the census,
   no longer knows of that proof.
 - **A truncation is a copy.** That needs no clear in the partitions. That of one partition [stops it](#a-truncated-partition).
 - **`--end` first completes what was begun.** The note's witness is saved before its rows, so a position before it means that a batch may be stored in part.
-  To refuse instead would hit nearly every `--end` beside a busy follower, whose record is always one batch behind. If a verdict forbids the rest, the
-  partitions stay at different commits: to replay that batch we would have to keep which look had passed it, and no call has one moment across partitions anyway.
+  To refuse instead would hit nearly every `--end` beside a busy follower, whose record is always one batch behind. A follower
+  [does the same before a verdict](bugs/stopped-follower-leaves-a-cut-batch.md), unless the columns have changed.
 - **A renamed column stays followed** by its number, and a renamed table by its id, since neither erases anything.
 - **A look takes no lock** on the table. The old one did, and had to yield it to avoid deadlocks.
 - **A new feed's id is a hash of its cluster's id, its table's name and its own.** A random one was lost with its record in a rescue, and its slot then

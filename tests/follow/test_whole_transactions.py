@@ -9,7 +9,7 @@ import pytest
 from conftest import StartCluster
 from feeds import stored
 from harness import PATIENCE_S, Cluster
-from pairs import PLAIN, TWO_ROWS, Pair, server, spare_node
+from pairs import PARTITIONED, PLAIN, TWO_ROWS, Pair, server, spare_node
 from relay import relay
 from servers import Postgres, rejects_in
 
@@ -141,9 +141,9 @@ def test_the_end_serves_no_half_that_it_cannot_complete(cluster: Cluster, server
     assert 0 < count_of(pair) < 150_000
 
 
-def test_the_end_completes_a_batch_that_some_partitions_lack(start_cluster: StartCluster, server: Postgres) -> None:
-    cluster = start_cluster(nodes=4, replicas=1)
-    pair = Pair(cluster, server)
+def cut_a_batch(pair: Pair) -> None:
+    """Leaves some partitions without their share of 60 new rows. The cluster has four nodes and one replica."""
+    cluster = pair.cluster
     with pair.follow() as follower:
         follower.await_following()
         away = spare_node(cluster)
@@ -157,5 +157,30 @@ def test_the_end_completes_a_batch_that_some_partitions_lack(start_cluster: Star
     cluster.start(away)
     cluster.await_healthy()
     assert count_of(pair) < 60
-    cluster.cli("follow", pair.name, server.url, "--end")
+
+
+def test_the_end_completes_a_batch_that_some_partitions_lack(start_cluster: StartCluster, server: Postgres) -> None:
+    pair = Pair(start_cluster(nodes=4, replicas=1), server)
+    cut_a_batch(pair)
+    pair.cluster.cli("follow", pair.name, server.url, "--end")
     assert count_of(pair) == 60
+
+
+@pytest.mark.parametrize(
+    "loss",
+    [
+        "drop table $_old",
+        pytest.param(
+            "alter table $ drop note",
+            marks=pytest.mark.xfail(reason="the log is read by the source's present columns", strict=True),
+        ),
+    ],
+)
+def test_a_follower_completes_a_batch_before_it_stops(start_cluster: StartCluster, server: Postgres, loss: str) -> None:
+    pair = Pair(start_cluster(nodes=4, replicas=1), server, definition=PARTITIONED)
+    cut_a_batch(pair)
+    pair.run(f"{loss}; insert into $ values (70, 70, 1)")
+    for _ in range(2):
+        with pair.follow() as follower:
+            assert "has been dropped" in follower.failure()
+        assert count_of(pair) == 60

@@ -45,7 +45,8 @@ Result<> PgStream::run() {
 // Neither a signal nor a verdict may cut a transaction of which a part is stored.
 bool PgStream::is_done() {
   if (transaction_) return is_stopping() && sink_.state().sent.empty();
-  return is_stopping() || (follower_.options().end && mirror_.is_whole_at(sink_.state().positions.front().major));
+  const bool only_completes = follower_.options().end || watch_.only_completes();
+  return is_stopping() || (only_completes && mirror_.is_whole_at(sink_.state().positions.front().major));
 }
 
 Result<> PgStream::read() {
@@ -117,6 +118,8 @@ Result<> PgStream::check_described(std::uint32_t changed) {
     }
     TH_TRY(watch_.see_expected());
     if (relation.id != table_) {
+      const bool has_gone = std::ranges::count(watch_.last().parts, relation.id, &PgLook::Part::id) == 0;
+      if (has_gone && watch_.only_completes()) continue;
       TH_TRY(judge_partition(watch_.last(), relation.id, transaction_.value_or(pg::Begin()).transaction));
     } else if (!rows_.describe(relation.columns)) {
       return needs_copy("the log of {} lacks a followed column", watch_.last().name);

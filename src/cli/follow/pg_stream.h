@@ -21,7 +21,7 @@ class PgStream {
   PgStream(Follower& follower, PgConnection& connection, PgMirror& mirror, PgWatch& watch, PgRows& rows,
            PgEncoding& encoding, SafePosition& safe, std::function<Bytes()> note);
 
-  // It succeeds only once the follower is stopping, or with --end once the table is whole.
+  // It succeeds only once the follower is stopping, or once the table is whole if it is only to complete that.
   Result<> run();
 
  private:

@@ -91,13 +91,10 @@ PgCatalogHash PgCatalogHash::of(const PgLook& look, const Schema& schema, const 
   return hash;
 }
 
-Result<> judge_look(const PgCatalogHash& last, const PgLook& now, const Schema& schema) {
+Result<> judge_columns(const PgCatalogHash& last, const PgLook& now, const Schema& schema) {
   const PgCatalogHash before = without_holes(last, now, schema);
   if (now.table != before.table) return broken_off("the table there has been dropped, or dropped and made again");
   TH_TRY(check_columns_kept(before, now, schema));
-  const KnownParts known(before, now);
-  if (known.one_has_gone) return partition_gone(now);
-
   const auto after = PgCatalogHash::of(now, schema, PgColumns::match(schema, now, before.numbers));
   if (after.numbers != before.numbers) return needs_copy("other columns of {} are to be followed", now.name);
   if (after.columns_hash != before.columns_hash)
@@ -105,6 +102,14 @@ Result<> judge_look(const PgCatalogHash& last, const PgLook& now, const Schema& 
   if (after.key != before.key) return needs_copy("{} has lost its unique index", now.name);
   if (after.publication_hash != before.publication_hash)
     return needs_copy("the publication of {} has been changed", now.name);
+  return {};
+}
+
+Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema) {
+  const Result<> columns = judge_columns(before, now, schema);
+  const KnownParts known(before, now);
+  if (known.one_has_gone && (columns || columns.error().reason == kNeedsCopy)) return partition_gone(now);
+  TH_TRY(columns);
   if (known.one_has_another_file || known.one_is_attached_again)
     return needs_copy("{} or a partition has been truncated, written anew or attached again", now.name);
   for (const PgLook::Part& part : new_parts(before, now)) TH_TRY(judge_new_part(now, part));

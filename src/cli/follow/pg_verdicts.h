@@ -47,8 +47,10 @@ struct PgCatalogHash {
   std::uint64_t files_hash = 0;
 };
 
-// Of all changes since `last`, only a new partition lets it go on, if that was never attached and has its first file.
-Result<> judge_look(const PgCatalogHash& last, const PgLook& now, const Schema& schema);
+// The part of judge_look() that leaves the partitions aside.
+Result<> judge_columns(const PgCatalogHash& last, const PgLook& now, const Schema& schema);
+// Of all changes since `before`, only a new partition lets it go on, if that was never attached and has its first file.
+Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema);
 
 // The log has no truncation of a partition, and in the catalog that looks like VACUUM FULL. So if a partition has
 // another file than it had, or has been attached again, only a count can show that a copy erases no history.

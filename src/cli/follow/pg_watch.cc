@@ -11,10 +11,11 @@ constexpr std::size_t kMostMoments = 100'000;
 
 }  // namespace
 
-Result<PgWatch> PgWatch::open(const std::string& url, const PgTable& table, const Schema& schema, PgMirror& mirror) {
+Result<PgWatch> PgWatch::open(const std::string& url, const PgTable& table, const Schema& schema, PgMirror& mirror,
+                              Aim aim) {
   auto connection = std::make_unique<PgConnection>(TH_TRY(PgConnection::open(url, PgConnection::Use::only_sql)));
   const PgCatalog catalog = TH_TRY(PgCatalog::open(*connection, table, mirror.publication));
-  PgWatch watch(std::move(connection), catalog, schema, mirror);
+  PgWatch watch(std::move(connection), catalog, schema, mirror, aim);
   TH_TRY(watch.look());
   return watch;
 }
@@ -22,8 +23,9 @@ Result<PgWatch> PgWatch::open(const std::string& url, const PgTable& table, cons
 Result<> PgWatch::check_catalog() {
   PgLook now = TH_TRY(catalog_.look());
   if (now.server_start != mirror_->server_start) return server_restarted();
-  TH_TRY(judge_look(mirror_->catalog, now, *schema_));
-  mirror_->catalog = PgCatalogHash::of(now, *schema_, PgColumns::match(*schema_, now, mirror_->catalog.numbers));
+  TH_TRY((only_completes() ? judge_columns : judge_look)(mirror_->catalog, now, *schema_));
+  if (!only_completes())
+    mirror_->catalog = PgCatalogHash::of(now, *schema_, PgColumns::match(*schema_, now, mirror_->catalog.numbers));
   last_ = std::move(now);
   std::erase_if(unseen_, [this](std::uint32_t transaction) { return last_.covers(transaction); });
   return {};
@@ -33,7 +35,7 @@ Result<> PgWatch::look() {
   const Clock::time_point began = Clock::now();
   TH_TRY(check_catalog());
   if (moments_.size() == kMostMoments) moments_.pop_back();
-  if (!last_.is_being_altered) moments_.push_back({last_.flushed, last_.time_us});
+  if (!last_.is_being_altered && !only_completes()) moments_.push_back({last_.flushed, last_.time_us});
   const auto took = std::chrono::duration_cast<Duration>(Clock::now() - began);
   due_ = began + std::clamp(kTimesIdle * took, kReportInterval / 2, took + kLongestGap);
   return {};

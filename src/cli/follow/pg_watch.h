@@ -12,8 +12,15 @@ namespace th::follow {
 // with its verdict, unless that is to go on. It then adds the new partitions to the mirror's hash. One thread.
 class PgWatch {
  public:
+  // An earlier look has passed all transactions up to the mirror's witness. To complete those, it is enough that the
+  // columns are still the same. Such a watch leaves the mirror's hash alone, so the verdict on the partitions stands.
+  enum class Aim : std::uint8_t { follow, complete };
+
   // The arguments outlive it.
-  static Result<PgWatch> open(const std::string& url, const PgTable& table, const Schema& schema, PgMirror& mirror);
+  static Result<PgWatch> open(const std::string& url, const PgTable& table, const Schema& schema, PgMirror& mirror,
+                              Aim aim = Aim::follow);
+
+  bool only_completes() const { return aim_ == Aim::complete; }
 
   // The last look that has passed.
   const PgLook& last() const { return last_; }
@@ -36,14 +43,15 @@ class PgWatch {
     std::int64_t time_us = 0;
   };
 
-  PgWatch(std::unique_ptr<PgConnection> connection, PgCatalog catalog, const Schema& schema, PgMirror& mirror)
-      : connection_(std::move(connection)), catalog_(catalog), schema_(&schema), mirror_(&mirror) {}
+  PgWatch(std::unique_ptr<PgConnection> connection, PgCatalog catalog, const Schema& schema, PgMirror& mirror, Aim aim)
+      : connection_(std::move(connection)), catalog_(catalog), schema_(&schema), mirror_(&mirror), aim_(aim) {}
   Result<> check_catalog();
 
   std::unique_ptr<PgConnection> connection_;
   PgCatalog catalog_;
   const Schema* schema_;
   PgMirror* mirror_;
+  Aim aim_;
   PgLook last_;
   std::vector<std::uint32_t> unseen_;
   std::deque<Moment> moments_;

@@ -128,15 +128,31 @@ class Postgres {
     return copy_table(follower_, session, feed_, is_asked_for);
   }
 
+  // A verdict may end the following for good. So a batch that an earlier follower may have stored in some partitions is
+  // completed first, if that can be done.
   Result<> stream(const PgSession& session, PgMirror& mirror) {
     TH_TRY(session.slots.drop_others(mirror.slot));
+    const auto watch_to = [&](PgWatch::Aim aim) {
+      return PgWatch::open(options_.place, session.table, follower_.table().schema(), mirror, aim);
+    };
+    Result<PgWatch> watch = watch_to(PgWatch::Aim::follow);
+    if (watch) return stream(session, mirror, *watch);
+    if (!watch.error().retryable() && !mirror.is_whole_at(position())) {
+      Result<PgWatch> completing = watch_to(PgWatch::Aim::complete);
+      const Result<> completed =
+          completing ? stream(session, mirror, *completing) : std::unexpected(completing.error());
+      if (!completed && completed.error().retryable()) return completed;
+    }
+    return std::unexpected(std::move(watch).error());
+  }
+
+  Result<> stream(const PgSession& session, PgMirror& mirror, PgWatch& watch) {
     const Schema& schema = follower_.table().schema();
-    PgWatch watch = TH_TRY(PgWatch::open(options_.place, session.table, schema, mirror));
     PgEncoding encoding(options_.place, session.connection);
     PgRows rows(schema, PgColumns::match(schema, watch.last(), mirror.catalog.numbers), reading_, encoding,
                 mirror.keys);
     TH_TRY(start_replication(session.connection, mirror.slot, mirror.publication, position()));
-    fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
+    if (!watch.only_completes()) fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
     const auto note = [&] { return session.note_of(feed_); };
     return PgStream(follower_, session.connection, mirror, watch, rows, encoding, safe_, note).run();
   }
