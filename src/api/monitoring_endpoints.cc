@@ -1,3 +1,5 @@
+#include <simdjson.h>
+
 #include <absl/strings/str_split.h>
 
 #include "api/endpoints.h"
@@ -96,6 +98,19 @@ Result<> get_ready(ApiParts& parts, Exchange& exchange) {
   return {};
 }
 
+// Prometheus drops a whole scrape for one label that is not UTF-8, as a folder's name or a route need not be.
+std::string escape_invalid_lines(std::string text) {
+  if (simdjson::validate_utf8(text)) return text;
+  std::string valid;
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
+    const bool is_valid = simdjson::validate_utf8(line.data(), line.size());
+    for (const unsigned char byte : line)
+      is_valid || byte < 0x80 ? valid += static_cast<char>(byte) : valid += fmt::format("%{:02X}", byte);
+    valid += '\n';
+  }
+  return valid;
+}
+
 Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_formed(*parts.cluster.catalog()));
   update_gauges(parts);
@@ -105,10 +120,9 @@ Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
     if (const Result<std::uint64_t> free = env.disk.free_bytes()) {
       env.metrics.gauge("disk_free_bytes", "Room left for the data folder.").Set(static_cast<double>(*free));
     }
-    return plain_text(
-        (row_counts != nullptr ? env.metrics.text() + row_counts->text() : without_row_counts(env.metrics.text())) +
-            feed_metrics(feeds),
-        "text/plain; version=0.0.4");
+    const std::string own =
+        row_counts != nullptr ? env.metrics.text() + row_counts->text() : without_row_counts(env.metrics.text());
+    return plain_text(escape_invalid_lines(own + feed_metrics(feeds)), "text/plain; version=0.0.4");
   };
   offload(parts.env, Pool::request, render, std::move(exchange.respond));
   return {};

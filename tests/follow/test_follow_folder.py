@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import os
 from pathlib import Path
 
 import duckdb
@@ -35,6 +36,18 @@ def test_files_of_each_format_land_in_parts(cluster: Cluster, tmp_path: Path) ->
             file.write(content[-5:])
             file.close()
         follower.until(lambda: stored(cluster, table) == [*((n, 1, 1) for n in range(1, 5)), (5, 1, 1234567)])
+
+
+def test_a_folders_name_in_latin_1_leaves_the_metrics_valid(cluster: Cluster, tmp_path: Path) -> None:
+    table, folder = create(cluster, NUMBERED), tmp_path / os.fsdecode(b"caf\xe9")
+    folder.mkdir()
+    (folder / "a.csv").write_text(f"{HEADER}1,1,1\n")
+
+    def scrape() -> str:
+        return "".join(cluster.retrying("GET", "/metrics", node=node).body.decode() for node in cluster.ids)
+
+    with following(cluster, table, folder):
+        eventually(lambda: "caf%E9" in scrape(), "the folder's series")
 
 
 def test_a_row_in_quotes_waits_for_its_end(cluster: Cluster, tmp_path: Path) -> None:
