@@ -91,6 +91,21 @@ TEST_P(StoredSums, ARestartOfAllNodesMakesNoneAgain) {
   EXPECT_LT(total("sums_blocks_made_total"), 3 * kShape.partitions);  // Leaders make those of small blocks in memory.
 }
 
+TEST_P(StoredSums, AFullNodeDeletesThemThoughItsReplicasHaveNotCaughtUp) {
+  ask_until_all_have_sums();
+  const NodeId node = bed.leader(kGroup);
+  fake::Disk& disk = bed.host(node).disk();
+  const auto has_sums = [&] {
+    return std::ranges::any_of(disk.paths(), [](const std::string& path) { return path.starts_with("sums/"); });
+  };
+  ASSERT_TRUE(has_sums());
+  bed.host(node).crash();
+  disk.set_free_bytes(world.limits().disk_reserve_bytes / 2);
+  net.isolate(node);
+  ASSERT_TRUE(bed.start(node));
+  EXPECT_TRUE(world.run_until([&] { return !has_sums(); }, 30s));
+}
+
 TEST_P(StoredSums, ADeciderWithoutAMenuGoesOnFromThatOfTheOthers) {
   ask_until_all_have_sums();
   const NodeId next = bed.voters(kCatalogGroup)[1];

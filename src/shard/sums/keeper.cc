@@ -26,6 +26,11 @@ constexpr Duration kCalmBeforeARush = 3s;
 // calls, followers get a third of a lone core at most.
 constexpr int kRestForAFollowersStep = 2;
 constexpr Duration kCallsGoOnFor = 1s;
+constexpr Duration kBetweenLooksAtTheDisk = 2s;
+
+bool lacks_room(Env& env) {
+  return env.disk.free_bytes().value_or(UINT64_MAX) < rows::least_free_for_derived(env.limits);
+}
 
 }  // namespace
 
@@ -49,7 +54,7 @@ struct Keeper::Step {
 };
 
 Result<bool> Keeper::Step::take(Env& env, Shelf& shelf) {
-  if (drops || env.disk.free_bytes().value_or(UINT64_MAX) < rows::least_free_for_derived(env.limits)) {
+  if (drops || lacks_room(env)) {
     TH_TRY(shelf.drop(name));
     return true;
   }
@@ -113,6 +118,7 @@ Keeper::Keeper(Parts parts)
   menus_.on_change([this] { compose(); });
   demand_.on_lacked([this] { dispatch(); });
   next_tick_.start(0us, [this] { tick(); });
+  look_at_the_disk();
 }
 
 std::vector<PartitionId> Keeper::held_partitions() const {
@@ -174,6 +180,34 @@ void Keeper::tick() {
   }
   look();
   files_gauge_.Set(static_cast<double>(shelf_.size_bytes()));
+}
+
+// A replica that has yet to catch up, or is being repaired, takes no step. It may be waiting for the room of its sums.
+void Keeper::look_at_the_disk() {
+  const auto again = [this] { next_look_at_the_disk_.start(kBetweenLooksAtTheDisk, [this] { look_at_the_disk(); }); };
+  if (kept_.empty()) return again();
+  offload(
+      env_, Pool::storage, [&env = env_] { return lacks_room(env); },
+      [this, again](bool is_full) {
+        again();
+        if (is_full) drop_all();
+      });
+}
+
+// But for those of running steps, which look at the disk themselves.
+void Keeper::drop_all() {
+  std::vector<Name> names;
+  for (auto& [name, kept] : kept_) {
+    if (!std::exchange(kept.is_running, true)) names.push_back(name);
+  }
+  const auto drop = [&shelf = shelf_, names] {
+    return std::ranges::count_if(names, [&](Name name) { return !shelf.drop(name); });
+  };
+  offload(env_, Pool::storage, drop, [this, names](std::ptrdiff_t failures) {
+    failures_.Increment(static_cast<double>(failures));
+    for (const Name& name : names) kept_.at(name).is_running = false;
+    dispatch();
+  });
 }
 
 void Keeper::compose() {

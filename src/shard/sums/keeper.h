@@ -84,6 +84,8 @@ class Keeper {
   struct Step;
 
   void tick();
+  void look_at_the_disk();
+  void drop_all();
   void compose();
   void look();
   void dispatch();
@@ -141,6 +143,7 @@ class Keeper {
   bool is_idle_ = false;  // The next tick is a slow one.
   Timer next_tick_;
   Timer next_dispatch_;
+  Timer next_look_at_the_disk_{env_.loop};
   prometheus::Counter& steps_;
   prometheus::Counter& failures_;
   prometheus::Gauge& cold_gauge_;
