@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kRetryAfter = 1s;
 // Half of the default deadline, so a client that retries at once makes two attempts at most.
 constexpr Duration kShortestHold = 400ms;
-constexpr Duration kLongestPromptDeadline = 2s;
 // A stall builds up a line of at most this many windows, since its calls have no more time.
 constexpr int kWindowsInABacklog = 3;
 constexpr std::uint32_t kLotOfAnOldCall = Admission::kLotOfARepeat - 1;
@@ -67,8 +66,8 @@ Admission::Admission(Env& env, Decided decided)
       stuck_(env.limits.call_wait_target),
       waiting_gauge_(env.metrics.gauge("waiting_calls", "Calls that wait at this node for their turn to start")),
       refusals_(refusals(env, "backlog")),
-      stragglers_(
-          env.metrics.counter("straggling_calls_total", "Calls that later ones of their route overtook by far")) {}
+      stragglers_(env.metrics.counter(
+          "straggling_calls_total", "Calls that later ones of their route overtook by far, or that lacked a leader")) {}
 
 prometheus::Counter& Admission::refusals(Env& env, const char* cause) {
   return env.metrics.counter("coordinator_refusals_total", "Calls refused as overloaded, by cause", {{"cause", cause}});
@@ -296,6 +295,17 @@ void Admission::stop_counting(Call& call) {
   call.kind.lane->window.advance(env_.loop.now());
 }
 
+void Admission::set_aside(Number number) {
+  if (Call& call = calls_.at(number); call.state == State::running) set_aside(call, 0us);
+}
+
+void Admission::set_aside(Call& call, Duration keeps_room_for) {
+  stragglers_.Increment();
+  stop_counting(call);
+  call.state = State::straggling;
+  call.kind.lane->window.give_back(call.claim, keeps_room_for);
+}
+
 // Does nothing to a kind that is elsewhere.
 void Admission::change_lane(Kind& kind, Lane& from, Lane& to) {
   if (kind.lane != &from) return;
@@ -391,10 +401,7 @@ void Admission::review_running(Kind& kind) {
     if (call.started >= kind.overtaken_before || kind.straggler_credit < 1) return set_quick(kind, false);
     if (age < call.claim.target / 2 + kind.work) return;
     --kind.straggler_credit;
-    stragglers_.Increment();
-    stop_counting(call);
-    call.state = State::straggling;
-    call.kind.lane->window.give_back(call.claim, call.claim.target + kind.work);
+    set_aside(call, call.claim.target + kind.work);
   }
 }
 

@@ -35,6 +35,7 @@ namespace th {
 class Admission {
  public:
   using Number = FairLine::Number;
+  static constexpr Duration kLongestPromptDeadline = 2s;
 
   // A kind of call, whose cost is learnt. Long arguments mostly list keys, and such calls cost far less than those over
   // all rows.
@@ -78,6 +79,8 @@ class Admission {
   void arrive(Key key, Number number, Duration time_left, std::uint32_t lot);
   // For every call, when it has ended. One that has not started counts as refused.
   void leave(Number number, Ending ending);
+  // A running call that only waits, as for a lost partition, gives its room back.
+  void set_aside(Number number);
   // To be called every few milliseconds while any call is open.
   void review();
   // Refuses a call that has waited long, if waiting calls take a good part of the node's connections.
@@ -146,6 +149,7 @@ class Admission {
   bool shed_one();
   static void count(const Call& call, int times);
   void stop_counting(Call& call);
+  void set_aside(Call& call, Duration keeps_room_for);
   void change_lane(Kind& kind, Lane& from, Lane& to);
   Duration aim_of(const Call& call) const;
   void end(Call& call, const Ending& ending);

@@ -85,6 +85,11 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
       repeats_(env.loop, [this](std::vector<Repeats::Mark> marks) { tell_coordinators({std::move(marks)}); }),
       bodies_(env.limits.bodies_in_flight_bytes / 2),
       watch_timer_(env.loop) {
+  bus.on<CallWaits>([this](NodeId /*from*/, const CallWaits& waits) {
+    const auto found = pending_.find(waits.forwarding.number);
+    const auto* const call = found != pending_.end() ? std::get_if<StartCall>(&found->second.message.wish) : nullptr;
+    if (call != nullptr && call->forwarding == waits.forwarding) admission_.set_aside(found->first);
+  });
   bus.on<WaitingKeys>([this](NodeId /*from*/, const WaitingKeys& keys) { repeats_.hear(keys.marks); });
 }
 
@@ -207,7 +212,8 @@ void Calls::on_decision(Number number, std::optional<Priority> priority) {
   give_up_at(number, pending, pending.deadline);
   start.priority.set(env_.level, *priority);
   if (start.request.idempotency_key) start.key = key_of(start.request);
-  if (!start.key) pending.forwarding = start.forwarding = {env_.loop.random(), number};
+  start.forwarding = {start.key ? 0 : env_.loop.random(), number};
+  if (!start.key) pending.forwarding = start.forwarding;
   pending.message.group = group_for(start);
   pending.state = State::forwarded;
   forward(number, pending);
@@ -256,14 +262,12 @@ void Calls::set_asked(Pending& pending, Way way) {
 // The way through the bus took a sixth of a gateway's loop.
 void Calls::ask_own_coordinator(Number number, Pending& pending) {
   pending.own_ask = ++own_asks_;
-  coordinator_.serve(pending.message, Coordinator::Door::own,
-                     [this, number, ask = own_asks_](Result<ToCoordinator::Reply> reply) {
-                       env_.loop.at_end_of_turn([this, number, ask, reply = std::move(reply)]() mutable {
-                         const auto asker = pending_.find(number);
-                         if (asker != pending_.end() && asker->second.own_ask == ask)
-                           on_reply(number, {env_.self}, std::move(reply));
-                       });
-                     });
+  coordinator_.serve(pending.message, env_.self, [this, number, ask = own_asks_](Result<ToCoordinator::Reply> reply) {
+    env_.loop.at_end_of_turn([this, number, ask, reply = std::move(reply)]() mutable {
+      const auto asker = pending_.find(number);
+      if (asker != pending_.end() && asker->second.own_ask == ask) on_reply(number, {env_.self}, std::move(reply));
+    });
+  });
 }
 
 void Calls::on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& reply) {

@@ -13,6 +13,7 @@ CallOutcome refusal(const CallId& id, std::unexpected<Error> error) { return {.i
 
 Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves)
     : env_(env),
+      bus_(bus),
       guests_(env, Pool::request),
       forecasts_(env.limits.forecast_bytes),
       parts_{env,
@@ -28,8 +29,8 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
       last_serial_(env.loop.random() >> 1),
       running_gauge_(env.metrics.gauge("coordinator_running_calls", "Calls running or waiting for one that is")),
       refusals_(Admission::refusals(env, "running_calls")) {
-  detour::serve<ToCoordinator>(bus, [this](NodeId, ToCoordinator message, Respond respond) {
-    serve(std::move(message), Door::other, std::move(respond));
+  detour::serve<ToCoordinator>(bus, [this](NodeId from, ToCoordinator message, Respond respond) {
+    serve(std::move(message), from, std::move(respond));
   });
   bus.on<CancelCall>([this](NodeId /*from*/, const CancelCall& cancel) {
     const auto found = unkeyed_.find(cancel.forwarding);
@@ -42,7 +43,7 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
   });
 }
 
-void Coordinator::serve(ToCoordinator message, Door door, Respond respond) {
+void Coordinator::serve(ToCoordinator message, NodeId door, Respond respond) {
   if (const auto* id = std::get_if<CallId>(&message.wish)) return read(*id, {}, std::move(respond));
   if (const auto* piece = std::get_if<ReadPiece>(&message.wish))
     return read(piece->id, piece->number, std::move(respond));
@@ -83,8 +84,11 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
   if (const Result<> room = check_room(); !room) return arrival.respond(refusal(id, std::unexpected(room.error())));
   const std::optional<CallKey> key = arrival.call.key;
   const Forwarding forwarding = arrival.call.forwarding;
+  Execution::Setup setup{id, std::move(arrival.call), arrival.deadline, floor};
+  if (env_.level >= kPinningLevel && arrival.deadline - env_.loop.now() > Admission::kLongestPromptDeadline)
+    setup.on_leaderless = [this, door = arrival.door, forwarding] { bus_.send(door, CallWaits{forwarding}); };
   const auto execution = std::make_shared<Execution>(
-      parts_, Execution::Setup{id, std::move(arrival.call), arrival.deadline, floor},
+      parts_, std::move(setup),
       [this, key, forwarding, deadline = arrival.deadline, id, door = arrival.door,
        respond = std::move(arrival.respond)](CallOutcome outcome, Execution::Unstored unstored) mutable {
         executing_.erase(id);
@@ -93,12 +97,13 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
         count_calls(-1);
         if (key) release_key(key->key, outcome);
         if (!key) outcome.replayed = false;  // Its caller asked once.
-        if (!key && unstored && door == Door::other)
+        const bool is_stored = !unstored;
+        if (!key && unstored && door != env_.self)
           hold_if_large(unkeyed_.at(forwarding), outcome, *std::move(unstored));
         const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
         ToCoordinator::Reply reply = std::move(outcome);
         if (superseded) reply = parts_.replicas.hint(id.group);
-        if (!key) end_unkeyed(forwarding, deadline, reply, !unstored.has_value());
+        if (!key) end_unkeyed(forwarding, deadline, reply, is_stored);
         respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});

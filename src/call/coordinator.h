@@ -23,8 +23,7 @@ class Coordinator {
   Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Artifacts& artifacts, Waves& waves);
 
   // It may respond at once. A large answer that is not stored comes whole only for this node's own door.
-  enum class Door : std::uint8_t { own, other };
-  void serve(ToCoordinator message, Door door, Done<ToCoordinator::Reply> respond);
+  void serve(ToCoordinator message, NodeId door, Done<ToCoordinator::Reply> respond);
 
   bool idle() const { return running_calls_ == 0; }
   std::optional<CallId> oldest_running(GroupId group) const;
@@ -39,7 +38,7 @@ class Coordinator {
     Instant deadline;
     StartCall call;
     Respond respond;
-    Door door;
+    NodeId door;  // Or the node that it has come through.
   };
   struct Joined {
     Arrival arrival;
@@ -88,6 +87,7 @@ class Coordinator {
   void count_calls(int change);
 
   Env& env_;
+  Bus& bus_;
   Scheduler guests_;
   Forecasts forecasts_;
   RoutesWithRounds routes_with_rounds_;

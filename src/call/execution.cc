@@ -363,6 +363,7 @@ void Execution::scatter(Scatter::Grouping grouping) {
   scatter_ = std::make_unique<Scatter>(
       env_, parts_.cluster.router(), parts_.waves, scope_, plan_, pinning_.get(), setup_.deadline, grouping, replies_,
       [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
+  if (setup_.on_leaderless) scatter_->on_leaderless([this] { setup_.on_leaderless(); });
 }
 
 void Execution::gather() {

@@ -51,6 +51,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
     StartCall call;
     Instant deadline;
     Floor floor;
+    Task on_leaderless;  // May be null. See Scatter::on_leaderless().
   };
 
   // The memory of a body that cannot be read again. Rows of a table are stored only under a key, as no purge would

@@ -15,7 +15,7 @@ namespace th {
 struct StartCall {
   CallRequest request;
   std::optional<CallKey> key;
-  Forwarding forwarding;  // If it has no key.
+  Forwarding forwarding;  // With a key it names the call only to its door.
   Since<3, Priority> priority;
 };
 
@@ -45,6 +45,12 @@ struct ToCoordinator {
 // until its deadline at the latest.
 struct CancelCall {
   static constexpr MessageKind kKind{410, Lane::calls};
+  Forwarding forwarding;
+};
+
+// From a coordinator to the door: this call waits for a partition's leader, and so uses no CPU.
+struct CallWaits {
+  static constexpr MessageKind kKind{411, Lane::calls};
   Forwarding forwarding;
 };
 

@@ -205,6 +205,8 @@ void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId fa
   }
   if (waiting.empty() || retry_timer_.pending()) return;
   TH_PROBE("partitions_asked_again");
+  if (on_leaderless_ && retries_ > 1 && env_.loop.now() - began_ > env_.limits.suspect_after)
+    std::exchange(on_leaderless_, nullptr)();
   retry_timer_.start(kRetryStep * retries_++, [this] { ask_waiting(); });
 }
 

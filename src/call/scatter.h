@@ -53,6 +53,9 @@ class Scatter final : Waves::Asker {
           Instant deadline, Grouping grouping, Replies replies, Done<> done);
   ~Scatter() override;
 
+  // The listener hears once if some partition has been asked for in vain for longer than a failover takes.
+  void on_leaderless(Task listener) { on_leaderless_ = std::move(listener); }
+
   const std::deque<Part>& parts() const { return parts_; }
   const std::vector<PartitionId>& partitions() const { return plan_.targets.partitions; }
   // Drops a taken reply whose kept tallies are gone, and asks for its partitions again.
@@ -112,6 +115,7 @@ class Scatter final : Waves::Asker {
   const Instant deadline_;
   const Grouping grouping_;
   Done<> done_;
+  Task on_leaderless_;  // May be null.
   Gate gate_;
   std::deque<Part> parts_;
   std::uint32_t sources_;

@@ -74,8 +74,9 @@ bool RunningOrder::find_windows() {
     windows_.push_back({all.with_filters(std::move(subject->filters)), subject->window});
   }
   std::optional<timeline::Scope> scope = timelines_.reach(asked_, timeline::positions_of(all, shape));
-  if (scope) scope_ = *std::move(scope);
-  return scope.has_value();
+  if (!scope) return false;
+  scope_ = *std::move(scope);
+  return true;
 }
 
 Result<bool> RunningOrder::move(OrderRun::Setup& setup) {
