@@ -66,7 +66,11 @@ class Listing : public SlowLink {
 };
 
 TEST_P(Listing, ThatTakesLongerThanACoordinatorMayBeSilentRunsOnce) {
-  const auto link = [](const Packet& it) { return is_gateway(it.from) && it.to == kDoor && it.lane == Lane::calls; };
+  NodeId coordinator;
+  const auto link = [&](const Packet& it) {
+    if (!coordinator && is<ToCoordinator>(it)) coordinator = it.to;
+    return it.from == coordinator && it.to == kDoor && it.lane == Lane::calls;
+  };
   const HttpResponse got = fetch_through(link, 5'000'000, kDoor, query(kSql));
   ASSERT_EQ(got.status, 200U) << got.body;
   EXPECT_TRUE(got.body == whole.body);

@@ -1,13 +1,14 @@
 """Nodes drop the work of calls that have ended."""
 
 import json
+import select
 import time
 from pathlib import Path
 
 import payments
 import pytest
 from conftest import StartCluster
-from harness import Cluster, Response, connect, eventually, tallyhost
+from harness import Cluster, Response, connect, eventually, receive, tallyhost
 from payments import Payment
 
 SERVICE = """
@@ -91,9 +92,9 @@ def cpu_s(cluster: Cluster) -> float:
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / 100
 
 
-SERIES = "generate_series(1, 100000)"
+PRODUCT = "select count(*) from generate_series(1, 30000) a(x), generate_series(1, 30000) b(y)"
 ENDLESS_CALLS = {
-    "coordinator": ("/v1/query", {"sql": f"select count(*) from {SERIES} a(x), {SERIES} b(y) where x + y < 0"}),
+    "coordinator": ("/v1/query", {"sql": f"{PRODUCT} where md5((x + y)::text) = 'none'"}),
     "hosts": ("/services/payments/endless", {"spin": 0, "most": 1000}),
 }
 
@@ -108,6 +109,7 @@ def test_a_call_stops_once_its_client_has_hung_up(start_cluster: StartCluster, w
     before_s = cpu_s(cluster)
     connection.request("POST", path, json.dumps(body), headers | {"Tallyhost-Deadline-Ms": "60000"})
     eventually(lambda: cpu_s(cluster) > before_s + 1, "the call to run")
+    assert not select.select([connection.sock], [], [], 0)[0], receive(connection)
     connection.close()
     hung_up_s = cpu_s(cluster)
 

@@ -17,9 +17,9 @@ BALANCES = {
     "union": f"select sum(part) from ({SIDE.format('>')} union all {SIDE.format('<')}) as sides",
     "self_join": f"select count(*) from ({SIDES.format('>')}) a full join ({SIDES.format('<')}) b using (account) "
     "where a.part is distinct from -b.part",
-    "two_tables": "select count(*) from (select account, max(id) as last from slips group by 1) s "
-    "right join (select account, max(id) as last from entries group by 1) e using (account) "
-    "where s.last is null or s.last < e.last",
+    "two_tables": "select count(*) from (select account, count(*) as n from slips group by 1) s "
+    "full join (select account, count(*) as n from entries group by 1) e using (account) "
+    "where 2 * coalesce(s.n, 0) - coalesce(e.n, 0) not in (0, 2)",
 }
 SERVICE = """
 #include <tallyhost/service.h>

@@ -19,15 +19,15 @@ BOOK_SCHEMA = json.dumps(
 ACCOUNTS = 16
 TOTAL = f"select coalesce(sum(cents), 0) as part from {ENTRIES} where cents {{}} 0"
 BY_ACCOUNT = f"select account, sum(cents) as part from {ENTRIES} where cents {{}} 0 group by 1"
-LATEST = "select account, max(id) as last from {} group by 1"
+COUNTS = "select account, count(*) as n from {} group by 1"
 # Each gives 0 in every state.
 STATEMENTS = (
     f"select ({TOTAL.format('>')}) + ({TOTAL.format('<')}) as gap",
     f"select sum(part) as gap from ({TOTAL.format('>')} union all {TOTAL.format('<')}) as sides",
     f"select count(*) as gap from ({BY_ACCOUNT.format('>')}) a full join ({BY_ACCOUNT.format('<')}) b using (account) "
     "where a.part is distinct from -b.part",
-    f"select count(*) as gap from ({LATEST.format(SLIPS)}) s right join ({LATEST.format(ENTRIES)}) e using (account) "
-    "where s.last is null or s.last < e.last",
+    f"select count(*) as gap from ({COUNTS.format(SLIPS)}) s full join ({COUNTS.format(ENTRIES)}) e using (account) "
+    "where 2 * coalesce(s.n, 0) - coalesce(e.n, 0) not in (0, 2)",
 )
 
 
