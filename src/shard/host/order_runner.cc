@@ -14,10 +14,11 @@ constexpr Duration kGuessWithKeys = 20us;
 
 }  // namespace
 
-OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, timeline::Timelines::Versions versions)
+OrderRunner::OrderRunner(Env& env, Scheduler& scheduler, timeline::Timelines::Versions versions,
+                         timeline::Timelines::Leads leads)
     : env_(env),
       scheduler_(scheduler),
-      timelines_(env, scheduler, std::move(versions)),
+      timelines_(env, scheduler, std::move(versions), std::move(leads)),
       sums_(env, scheduler, std::bind_front(&recent::RecentRows::run, &recent_)) {}
 
 void OrderRunner::run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) {

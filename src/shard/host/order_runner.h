@@ -14,7 +14,9 @@ namespace th {
 // Loop thread only.
 class OrderRunner {
  public:
-  OrderRunner(Env& env, Scheduler& scheduler, timeline::Timelines::Versions versions);
+  OrderRunner(
+      Env& env, Scheduler& scheduler, timeline::Timelines::Versions versions,
+      timeline::Timelines::Leads leads = [](PartitionId) { return true; });
 
   // Both call `done` on the loop, later.
   void run(OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done);

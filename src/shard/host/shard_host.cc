@@ -56,8 +56,9 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       meter_(cluster.meter()),
       scheduler_(env, Pool::scan),
       kept_(env, bus),
-      runner_(env, scheduler_,
-              [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); }),
+      runner_(
+          env, scheduler_, [&replicas](PartitionId partition) { return version_of(replicas, group_of(partition)); },
+          [&replicas](PartitionId partition) { return replicas.leads(group_of(partition)); }),
       comparison_(env, scheduler_),
       waves_(env.metrics.counter("shard_waves_total", "Waves received from coordinators")),
       invocations_(env.metrics.counter("shard_invocations_total", "Partitions that a function ran over")),
@@ -131,8 +132,9 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
     for (std::size_t i = 0; i < groups.size(); ++i) {
       auto& entry = wave->entries.emplace_back(outcomes[i].hint);
       if (outcomes[i].passed) entry.version = version_of(replicas_, groups[i]);
-      // A replica that is being repaired may have gone back since the fence.
-      if (entry.version && entry.version->index() < outcomes[i].index) entry.version = nullptr;
+      if (!entry.version || entry.version->index() == outcomes[i].index) continue;
+      // Since the fence, a replica may have gone back in a repair, or on past a leader that has taken over.
+      if (entry.version->index() < outcomes[i].index || !replicas_.leads(groups[i])) entry.version = nullptr;
     }
     for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
   };

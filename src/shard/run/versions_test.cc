@@ -50,8 +50,10 @@ class LaterVersions : public testing::Test {
   }
 
   Host host{1};
+  bool leads = true;
   Job job = Host::job_for(kNames, R"("k":1)");
-  OrderRunner simple{host.env(), host.scheduler(), [this](PartitionId id) { return host.versions()[id.value]; }};
+  OrderRunner simple{host.env(), host.scheduler(), [this](PartitionId id) { return host.versions()[id.value]; },
+                     [this](PartitionId) { return leads; }};
   ReuseComparison comparison{host.env(), host.scheduler()};
   CompositeRunner runner{host.env(), host.scheduler(), simple, comparison};
   Pins pins{host.env().loop};
@@ -69,6 +71,15 @@ TEST_F(LaterVersions, AnOrderThatHasWaitedCountsNoPartOfATransaction) {
   ASSERT_FALSE(host.versions()[0]->check_whole(kTable));
   host.world().run_for(3s);
   expect_rows_of(run(host.setup_for(job, fenced)), fenced);
+}
+
+TEST_F(LaterVersions, AnOrderThatHasWaitedCountsNothingThatItsNodeHasAppliedAsAFollower) {
+  const Versions fenced = host.versions();
+  leads = false;
+  write(kTable);
+  expect_rows_of(run(host.setup_for(job, fenced)), fenced);
+  leads = true;
+  EXPECT_TRUE(run(host.setup_for(job, host.versions())).reused);
 }
 
 TEST_F(LaterVersions, AFirstPlanPinsTheVersionThatItHasMovedTo) {

@@ -16,6 +16,9 @@ class Moment {
     PartitionId partition;
     std::shared_ptr<const PartitionVersion> version;
     const rows::TableVersion* table = nullptr;  // Inside the version.
+    // The node did not lead the partition when it took the version. The leader may not have applied it yet, so a later
+    // call could lack what an order showed of it.
+    bool is_followed = false;
     // The first Moment that it is given to notes these, so that later ones need not look into the version.
     bool noted = false;
     LogIndex index;

@@ -45,10 +45,11 @@ std::vector<std::uint32_t> positions_of(const ScanSpec& input, const rows::Shape
   return positions;
 }
 
-Timelines::Timelines(Env& env, Scheduler& scheduler, Versions versions)
+Timelines::Timelines(Env& env, Scheduler& scheduler, Versions versions, Leads leads)
     : env_(env),
       scheduler_(scheduler),
       versions_(std::move(versions)),
+      leads_(std::move(leads)),
       cache_(env),
       next_tending_(env.loop),
       size_gauge_(
@@ -57,7 +58,7 @@ Timelines::Timelines(Env& env, Scheduler& scheduler, Versions versions)
 std::optional<Scope> Timelines::reach(const OrderRun::Setup& setup, std::span<const std::uint32_t> columns) {
   Scope scope = catch_up(setup, columns);
   const auto may_read = [&](const OrderRun::Shard& shard, const Moment::Member& member) {
-    return shard.version == member.version.get() || may_move_to(setup, shard, *member.version);
+    return shard.version == member.version.get() || (!member.is_followed && may_move_to(setup, shard, *member.version));
   };
   if (!std::ranges::equal(setup.shards, scope.moment->members(), may_read)) return std::nullopt;
   return scope;
@@ -139,7 +140,7 @@ void Timelines::tend() {
     for (const PartitionId partition : name.partitions) {
       auto version = versions_(partition);
       const rows::TableVersion* const table = version ? version->find(name.table) : nullptr;
-      if (table != nullptr) members.push_back({partition, std::move(version), table});
+      if (table != nullptr) members.push_back({partition, std::move(version), table, !leads_(partition)});
     }
   }
   scheduler_.submit(kTendingFlow, {}, Scheduler::Place::back, [this, all = std::move(all), last_id, now] {

@@ -31,7 +31,9 @@ class Timelines {
   // Called on the loop. Null unless the node has a sound replica.
   using Versions = std::function<std::shared_ptr<const PartitionVersion>(PartitionId)>;
 
-  Timelines(Env& env, Scheduler& scheduler, Versions versions);
+  using Leads = std::function<bool(PartitionId)>;  // Called on the loop.
+
+  Timelines(Env& env, Scheduler& scheduler, Versions versions, Leads leads);
 
   // At least as new as the order's versions, which all have its table. See Timeline::catch_up(). None if the order may
   // not read the timeline's moment, which follows whatever its partitions apply.
@@ -60,6 +62,7 @@ class Timelines {
   Env& env_;
   Scheduler& scheduler_;
   const Versions versions_;
+  const Leads leads_;
   Cache cache_;
   Timer next_tending_;
   prometheus::Gauge& size_gauge_;
