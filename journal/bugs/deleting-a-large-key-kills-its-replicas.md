@@ -8,7 +8,7 @@
 
 **Cause:** The entry listed the place and the hash of every row, and then held all their versions in memory until a checkpoint. Without versions, and in an expiry, it still listed every place.
 
-**Fix:** `Table::erase_keys` takes about a block at a time, as does an expiry. The versions are written as whole blocks into files without a name, which the next checkpoint copies. The entry and its outcome are as before, so this needs no level, and a folder that was struck starts. The same delete now peaks at 189 MiB.
+**Fix:** `Table::erase_keys` takes about a block at a time, as does an expiry. The versions are written as whole blocks into files without a name, which the next checkpoint copies. The entry and its outcome are as before, so this needs no level, and a folder that was struck starts. The same delete now peaks at 189 MiB. A node of 0.9.0 that was killed within a delete of 8 million rows finished it under the new program, at level 3 and in 154 MiB.
 
 **Test:** `LargeKey` in `src/partition/deleted_versions_test.cc`.
 

@@ -44,6 +44,7 @@ GroupId home_of(const WriteId& id, std::uint32_t partitions) {
 
 Proposal claim_key(const WriteId& id, TableId table, const std::optional<KeyNote>& note, std::uint32_t partitions,
                    Since<4, std::uint64_t> unconfirmed_version) {
+  if (!note) unconfirmed_version = {};  // A look fixes no reading.
   return {home_of(id, partitions),
           encode(PartitionCommand(ClaimKey{id, table, note ? encode(*note) : Bytes(), unconfirmed_version}))};
 }
