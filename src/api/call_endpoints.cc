@@ -5,7 +5,7 @@
 #include "api/json.h"
 #include "base/log.h"
 #include "ingest/formats/timestamps.h"
-#include "pgwire/call.h"
+#include "pgwire/answer.h"
 #include "query/query.h"
 
 namespace th {
@@ -249,6 +249,21 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
   send_limited_query(parts, *std::move(call), std::move(answer), given_up);
 }
 
+// A session of PostgreSQL's protocol asks this before it sends rows that it has kept.
+void check_kept_rows(ApiParts& parts, Exchange& exchange) {
+  const Caller& caller = exchange.caller;
+  if (caller.may(Need::read, "*")) return exchange.respond({});
+  auto check = [request = abi::Request{.path = std::string(pgwire::kPath),
+                                       .body = std::move(exchange.request.body),
+                                       .caller = query::spell_readable(caller.principal->rights)},
+                catalog = caller.catalog] { return pgwire::check_right(request, *catalog); };
+  offload(parts.env, Pool::request, std::move(check),
+          [caller, respond = std::move(exchange.respond)](const Result<>& allowed) mutable {
+            if (!allowed) audit_refusal({"POST", "/v1/query"}, caller.name, problem(allowed.error()));
+            respond(allowed ? HttpResponse() : problem(allowed.error()));
+          });
+}
+
 }  // namespace
 
 std::unexpected<Error> unknown_call() {
@@ -270,6 +285,7 @@ Result<> call_query(ApiParts& parts, Exchange& exchange) {
     exchange.respond({.body = Bytes(exchange.caller.catalog->is_standby() ? pgwire::kOfStandby : "")});
     return {};
   }
+  if (exchange.request.header(pgwire::kCheckHeader)) return check_kept_rows(parts, exchange), Result<>();
   exchange.parameters = {std::string(query::kService), std::string(user ? pgwire::kPath : "")};
   Result<CallRequest> call = take_call(exchange, parts.env);
   if (call) call->request.caller = query::spell_readable(exchange.caller.principal->rights);

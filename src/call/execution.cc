@@ -187,7 +187,9 @@ Result<Execution::Next> Execution::start_query(const Allowance& allowed, bool& n
   const query::Question question =
       inquiry ? pgwire::question_of(*inquiry, request) : TH_TRY(query::question_of(request));
   if (inquiry && inquiry->only_describes)
-    return Unkept{pgwire::render(TH_TRY(query::describe(question, scope_.catalog))), /*has_id=*/false};
+    return Unkept{
+        pgwire::render(TH_TRY(query::describe(question, scope_.catalog)), question.now_us, scope_.catalog->level),
+        /*has_id=*/false};
   query::Step step = TH_TRY(query::Round::start(question, scope_.catalog, allowed));
   if (const auto* const answer = std::get_if<query::Answer>(&step)) names_tables = answer->names_tables;
   return bind_step(std::move(step), allowed);

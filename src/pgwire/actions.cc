@@ -168,16 +168,19 @@ Result<> Executor::act(const command::Declare& declare, const PortalPtr& portal,
     return refuse("duplicate_cursor", "cursor {} already exists", quoted_text(declare.name));
   const auto cursor = std::make_shared<Portal>(
       Portal{.statement = TH_TRY(prepare(command::Query{declare.sql}, portal->statement->parameter_types,
-                                         declare.name.size() + declare.sql.size())),
+                                         declare.name.size() + declare.sql.size() + size_bytes_of(portal->settings))),
              .parameters = std::move(portal->parameters),
              .formats = {{declare.is_binary}},
+             .settings = portal->settings,
              .life = declare.outlives_transaction ? Portal::Life::past_a_commit : Portal::Life::transaction,
              .is_cursor = true,
              .memory = std::move(portal->memory)});
-  Inquiry inquiry = inquiry_of(*cursor->statement);
+  Inquiry inquiry = inquiry_of(*cursor->statement, cursor->settings);
   inquiry.only_describes = true;
   return ask(std::move(inquiry), [this, cursor, name = declare.name](Result<Reply> reply) -> Result<> {
-    cursor->statement->fields = TH_TRY(std::move(reply)).description.fields;
+    Description description = TH_TRY(std::move(reply)).description;
+    cursor->now_us = description.now_us;
+    TH_TRY(cursor->statement->keep_fields(std::move(description.fields), holdings_));
     portals_.emplace(name, cursor);
     return complete("DECLARE CURSOR");
   });
@@ -199,13 +202,12 @@ Result<> Executor::fetch_from(Portal& cursor, const command::Fetch& fetch, Porta
     return refuse("feature_not_supported", "all rows of a cursor must be fetched in one format");
   const std::uint64_t passed = fetch.rows == absolute ? rows.taken() : 0;
   if (fetch.count < passed || (fetch.count == passed && rows.taken() > 0 && !fetch.only_moves)) return only_forward();
-  std::uint64_t wanted = fetch.count - passed;
-  std::ignore = TH_TRY(cursor.next_rows(wanted));
-  if (fetch.rows != next && wanted > 0) rows.take(std::min(std::exchange(wanted, 1) - 1, rows.left()));
-  const std::uint64_t count = std::min(wanted, rows.left());
-  Bytes messages = rows.take(count);
-  if (fetch.only_moves) return complete(fmt::format("MOVE {}", count));
-  TH_TRY(keep_rows(portal, {{.fields = rows.fields(), .rows = count}, std::move(messages)}));
+  const std::uint64_t wanted = fetch.count - passed;
+  const std::uint64_t reached = TH_TRY(cursor.next_rows(wanted));
+  const std::uint64_t skipped = fetch.rows != next && wanted > 0 ? std::min(wanted - 1, reached) : 0;
+  if (fetch.only_moves) return rows.take(reached), complete(fmt::format("MOVE {}", reached - skipped));
+  portal.rows = TH_TRY(rows.split(skipped, reached - skipped, holdings_));
+  portal.fetched_from = cursor.statement;
   return send_rows(portal, limit);
 }
 

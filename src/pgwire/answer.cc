@@ -133,13 +133,18 @@ query::Question question_of(const Inquiry& inquiry, const abi::Request& request)
           .parameters = inquiry.parameters,
           .parameter_types = inquiry.parameter_types,
           .readable = request.caller,
-          .now_us = request.accepted_us,
+          .now_us = *inquiry.now_us != 0 ? *inquiry.now_us : request.accepted_us,
           .most_rows = inquiry.most_rows,
           .session = inquiry.session};
 }
 
-abi::Response render(const query::Description& description) {
+Result<> check_right(const abi::Request& request, const Catalog& catalog) {
+  return query::check_right(question_of(TH_TRY(decode<Inquiry>(request.body)), request), catalog);
+}
+
+abi::Response render(const query::Description& description, std::int64_t now_us, Level level) {
   Reply reply{{.parameter_types = description.parameter_types}};
+  reply.description.now_us.set(level, now_us);
   for (const query::Heading& heading : description.headings)
     reply.description.fields.push_back(field_of(heading, heading.oid));
   return response_of(std::move(reply));

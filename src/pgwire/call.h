@@ -14,6 +14,8 @@ namespace th::pgwire {
 // Names the user whose token the request must have. No request over HTTP can have a header with a colon.
 inline constexpr std::string_view kUserHeader = ":postgres-user";
 inline constexpr std::string_view kOfStandby = "standby";  // The body that a standby gives to a log-in.
+// With it, the query of the body does not run. It is only refused unless the user may still read its tables.
+inline constexpr std::string_view kCheckHeader = ":postgres-check";
 // As the call's path, it says that the body is an Inquiry.
 inline constexpr std::string_view kPath = "/postgres";
 
@@ -39,12 +41,14 @@ struct Inquiry {
   std::vector<std::uint32_t> promised_types;  // Of the columns, if the client will not be told again.
   std::optional<CopyFormat> copy;
   std::uint64_t most_rows = UINT64_MAX;
+  Since<kPinningLevel, std::int64_t> now_us;  // For a cursor, that of its Description.
 };
 
 struct Description {
   std::vector<Field> fields;
   std::vector<std::uint32_t> parameter_types;
   std::uint64_t rows = 0;
+  Since<kPinningLevel, std::int64_t> now_us;  // When it was only described.
 };
 
 // The body of its result is the messages, the description, and that one's size in four bytes. So neither end copies

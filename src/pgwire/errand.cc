@@ -10,32 +10,6 @@ namespace {
 constexpr Duration kFirstPause = 20ms;
 constexpr Duration kLongestPause = 1s;  // As Retry-After says. After an overload it is the only one.
 
-Error error_of(const HttpResponse& refusal) {
-  const auto problem = nlohmann::json::parse(refusal.body);
-  const Code code = [&] {
-    switch (refusal.status) {
-      case 400:
-        return Code::bad_request;
-      case 401:
-        return Code::unauthenticated;
-      case 403:
-        return Code::forbidden;
-      case 404:
-        return Code::not_found;
-      case 413:
-      case 422:
-        return Code::budget;
-      case 503:
-        return Code::unavailable;
-      case 504:
-        return Code::deadline;
-      default:
-        return Code::failed;
-    }
-  }();
-  return {code, problem.at("reason"), problem.at("detail")};
-}
-
 struct Errand {
   Loop& loop;
   HttpHandler& handler;
@@ -76,6 +50,32 @@ void on_response(const std::shared_ptr<Errand>& errand, HttpResponse response) {
 
 }  // namespace
 
+Error error_of(const HttpResponse& refusal) {
+  const auto problem = nlohmann::json::parse(refusal.body);
+  const Code code = [&] {
+    switch (refusal.status) {
+      case 400:
+        return Code::bad_request;
+      case 401:
+        return Code::unauthenticated;
+      case 403:
+        return Code::forbidden;
+      case 404:
+        return Code::not_found;
+      case 413:
+      case 422:
+        return Code::budget;
+      case 503:
+        return Code::unavailable;
+      case 504:
+        return Code::deadline;
+      default:
+        return Code::failed;
+    }
+  }();
+  return {code, problem.at("reason"), problem.at("detail")};
+}
+
 void run_errand(Loop& loop, HttpHandler& handler, const Limits& limits, Request request, bool crowds_node,
                 std::shared_ptr<const std::atomic<bool>> given_up, Done<Bytes> done) {
   const bool is_limited = request.timeout > 0us && request.timeout <= limits.longest_deadline;
@@ -86,6 +86,7 @@ void run_errand(Loop& loop, HttpHandler& handler, const Limits& limits, Request 
       .body = std::move(request.body),
       .given_up = std::move(given_up),
       .crowds_node = crowds_node};
+  if (request.only_checks) http.headers.emplace_back(kCheckHeader, "");
   const Instant deadline = loop.now() + (is_limited ? request.timeout : limits.longest_deadline);
   const std::string_view bound = is_limited ? "statement timeout" : "the limit longest_deadline";
   send(std::make_shared<Errand>(loop, handler, std::move(http), deadline, bound, std::move(done)));

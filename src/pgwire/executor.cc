@@ -38,6 +38,13 @@ void put_fields(Output& output, std::span<const Field> fields, const Formats& fo
   fields.empty() ? void(output.message('n')) : put_row_description(output.bytes(), fields, formats);
 }
 
+// The coordinator has compared their types.
+bool has_changed(std::span<const Field> told, std::span<const Field> now) {
+  return !std::ranges::equal(told, now, [](const Field& one, const Field& other) {
+    return one.name == other.name && (one.modifier == other.modifier || one.modifier < 0 || other.modifier < 0);
+  });
+}
+
 }  // namespace
 
 void Executor::log_in(query::Session session) {
@@ -75,13 +82,16 @@ Result<Executor::PortalPtr> Executor::find_portal(const std::string& name) const
 Result<> Executor::query(std::string_view statement) {
   statements_.erase("");
   portals_.erase("");
-  const auto portal = std::make_shared<Portal>(TH_TRY(prepare(TH_TRY(read_command(statement)), {}, statement.size())));
+  const PortalPtr portal = new_portal(TH_TRY(prepare(TH_TRY(read_command(statement)), {}, statement.size())));
   const Command& command = portal->statement->command;
   if (const auto* const fetch = std::get_if<command::Fetch>(&command))
     portal->formats = TH_TRY(find_portal(fetch->name))->formats;
   if (!is<command::Query>(command) && TH_TRY(local_fields(command)).empty()) return run(portal, 0);
-  Then answer = [this, portal] { return describe(portal, [this, portal] { return run(portal, 0); }); };
-  return is<command::Query>(command) ? with_rows(portal, UINT64_MAX, std::move(answer)) : answer();
+  if (!is<command::Query>(command)) return describe(portal, [this, portal] { return run(portal, 0); });
+  return with_rows(portal, UINT64_MAX, [this, portal] {
+    put_fields(output_, portal->rows->fields(), {});
+    return send_rows(*portal, 0);
+  });
 }
 
 Result<> Executor::parse(const std::string& name, std::string_view sql, std::vector<std::uint32_t> types) {
@@ -120,9 +130,14 @@ Result<> Executor::bind(Binding binding) {
   return lacks_type ? with_description(statement, std::move(open)) : open();
 }
 
+Executor::PortalPtr Executor::new_portal(std::shared_ptr<Statement> statement) const {
+  return std::make_shared<Portal>(Portal{.statement = std::move(statement), .settings = transaction_.settings()});
+}
+
 Result<> Executor::open_portal(const Binding& binding, std::shared_ptr<Statement> statement) {
-  const auto portal = std::make_shared<Portal>(Portal{.statement = std::move(statement), .formats = binding.formats});
-  std::size_t size_bytes = binding.portal.size() + binding.formats.binary.size();
+  const PortalPtr portal = new_portal(std::move(statement));
+  portal->formats = binding.formats;
+  std::size_t size_bytes = binding.portal.size() + binding.formats.binary.size() + size_bytes_of(portal->settings);
   for (std::size_t at = 0; at < binding.values.size(); ++at) {
     const std::uint32_t type = portal->statement->parameter_types[at];
     const std::optional<std::string>& value = binding.values[at];
@@ -172,13 +187,14 @@ Result<> Executor::describe(const PortalPtr& portal, Then then) {
     put_fields(output_, fields, portal->formats);
     return then();
   }
-  if (!portal->rows) statement.fields.reset();
-  Then tell = [this, portal, then = std::move(then)]() mutable {
-    if (portal->rows) portal->statement->fields = portal->rows->fields();
+  Then tell = [this, portal, then = std::move(then)]() mutable -> Result<> {
+    if (portal->rows) TH_TRY(portal->statement->keep_fields(portal->rows->fields(), holdings_));
     put_fields(output_, *portal->statement->fields, portal->formats);
     return then();
   };
-  return try_rows(portal, UINT64_MAX, [this, portal, tell = std::move(tell)]() mutable {
+  if (portal->rows) return tell();
+  return try_rows(portal, UINT64_MAX, Promise::none, [this, portal, tell = std::move(tell)]() mutable {
+    just_run_ = portal;
     return portal->rows ? tell() : with_description(portal->statement, std::move(tell));
   });
 }
@@ -191,7 +207,8 @@ Result<> Executor::execute(const std::string& name, std::uint64_t limit) {
 
 Result<> Executor::run(const PortalPtr& portal, std::uint64_t limit) {
   const Command& command = portal->statement->command;
-  if (portal->rows && !is<command::Copy>(command)) return send_rows(*portal, limit);
+  if (portal->rows && !is<command::Copy>(command))
+    return with_rows(portal, limit, [this, portal, limit] { return send_rows(*portal, limit); });
   if (std::exchange(portal->has_run, true) && !is<command::Empty>(command))
     return refuse("object_not_in_prerequisite_state", "the portal has run already");
   return std::visit(
@@ -226,6 +243,7 @@ void Executor::sync() {
 
 void Executor::fail() {
   inquiry_.reset();
+  only_checks_ = false;
   then_ = nullptr;
   transaction_.fail();
 }
@@ -242,62 +260,84 @@ void Executor::end_transaction(bool commits) {
 
 // ---- Calls
 
-Inquiry Executor::inquiry_of(const Statement& statement) const {
+Inquiry Executor::inquiry_of(const Statement& statement, const Settings& settings) const {
   Inquiry inquiry{*query_of(statement.command), session_, statement.parameter_types};
-  inquiry.session.settings = transaction_.settings();
+  inquiry.session.settings = settings;
   return inquiry;
 }
 
 Result<> Executor::ask(Inquiry inquiry, Fn<Result<>(Result<Reply>)> then) {
+  just_run_.reset();
   inquiry_ = std::move(inquiry);
   then_ = std::move(then);
   return {};
 }
 
-Result<> Executor::resume(Result<Reply> reply) { return std::exchange(then_, nullptr)(std::move(reply)); }
+Result<> Executor::resume(Result<Reply> reply) {
+  only_checks_ = false;
+  return std::exchange(then_, nullptr)(std::move(reply));
+}
 
 Result<> Executor::with_description(const std::shared_ptr<Statement>& statement, Then then) {
   if (query_of(statement->command) == nullptr) {
     std::ranges::replace(statement->parameter_types, 0U, oid::kText);
     return then();
   }
-  Inquiry inquiry = inquiry_of(*statement);
+  Inquiry inquiry = inquiry_of(*statement, transaction_.settings());
   inquiry.only_describes = true;
-  return ask(std::move(inquiry), [statement, then = std::move(then)](Result<Reply> answered) mutable -> Result<> {
+  return ask(std::move(inquiry), [this, statement, then = std::move(then)](Result<Reply> answered) mutable -> Result<> {
     Reply reply = TH_TRY(std::move(answered));
-    statement->fields = std::move(reply.description.fields);
+    TH_TRY(statement->keep_fields(std::move(reply.description.fields), holdings_));
     reply.description.parameter_types.resize(statement->parameter_types.size(), oid::kText);
     statement->parameter_types = std::move(reply.description.parameter_types);
     return then();
   });
 }
 
-Result<> Executor::with_rows(const PortalPtr& portal, std::uint64_t wanted, Then then) {
-  return try_rows(portal, UINT64_MAX, [this, portal, wanted, then = std::move(then)]() mutable -> Result<> {
-    if (portal->rows) return then();
-    if (wanted >= INT32_MAX) return std::unexpected(*portal->too_large);
-    return try_rows(portal, std::max(wanted, kFirstRows), std::move(then));
+Result<> Executor::with_rights(const PortalPtr& portal, Then then) {
+  const Statement& statement = portal->fetched_from ? *portal->fetched_from : *portal->statement;
+  if (std::exchange(just_run_, {}).lock() == portal || query_of(statement.command) == nullptr) return then();
+  Inquiry inquiry = inquiry_of(statement, transaction_.settings());
+  inquiry.only_describes = true;
+  only_checks_ = true;
+  return ask(std::move(inquiry), [then = std::move(then)](Result<Reply> reply) mutable -> Result<> {
+    std::ignore = TH_TRY(std::move(reply));
+    return then();
   });
 }
 
-Result<> Executor::try_rows(const PortalPtr& portal, std::uint64_t most_rows, Then then) {
+Result<> Executor::with_rows(const PortalPtr& portal, std::uint64_t wanted, Then then) {
+  if (portal->rows) return with_rights(portal, std::move(then));
+  return try_rows(portal, UINT64_MAX, Promise::kept,
+                  [this, portal, wanted, then = std::move(then)]() mutable -> Result<> {
+                    if (portal->rows) return then();
+                    if (wanted >= INT32_MAX) return std::unexpected(*portal->too_large);
+                    return try_rows(portal, std::max(wanted, kFirstRows), Promise::kept, std::move(then));
+                  });
+}
+
+Result<> Executor::try_rows(const PortalPtr& portal, std::uint64_t most_rows, Promise promise, Then then) {
   const bool wants_all = most_rows == UINT64_MAX;
-  if (portal->rows || (portal->too_large && wants_all)) return then();
+  if (portal->too_large && wants_all) return then();
   const Statement& statement = *portal->statement;
-  Inquiry inquiry = inquiry_of(statement);
+  Inquiry inquiry = inquiry_of(statement, portal->settings);
+  inquiry.now_us = portal->now_us;
   inquiry.parameters = portal->parameters;
   inquiry.formats = portal->formats;
   inquiry.most_rows = most_rows;
   if (const auto* const copy = std::get_if<command::Copy>(&statement.command)) {
     inquiry.copy = copy->format;
-  } else if (statement.fields) {
+  } else if (statement.fields && promise == Promise::kept) {
     std::ranges::transform(*statement.fields, std::back_inserter(inquiry.promised_types), &Field::type);
   }
+  const bool is_promised = !inquiry.promised_types.empty();
   return ask(std::move(inquiry), [=, this, then = std::move(then)](Result<Reply> reply) mutable -> Result<> {
     if (!reply && wants_all && is_too_large(reply.error())) {
       portal->too_large = std::move(reply).error();
       return then();
     }
+    if (reply && is_promised && has_changed(*portal->statement->fields, reply->description.fields))
+      return other_result_type();
     TH_TRY(keep_rows(*portal, TH_TRY(std::move(reply))));
     if (portal->rows->left() < most_rows) portal->too_large.reset();
     return then();
@@ -305,8 +345,7 @@ Result<> Executor::try_rows(const PortalPtr& portal, std::uint64_t most_rows, Th
 }
 
 Result<> Executor::keep_rows(Portal& portal, Reply reply) {
-  Holdings::Part memory = TH_TRY(holdings_.take(reply.messages.size()));
-  portal.rows.emplace(std::move(reply), std::move(memory));
+  portal.rows = TH_TRY(Rows::keep(std::move(reply), holdings_));
   return {};
 }
 

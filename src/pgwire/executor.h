@@ -44,26 +44,34 @@ class Executor {
   void sync();
   // After any error.
   void fail();
+  // The next message has not come yet, and may be sent after a revocation.
+  void await_client() { just_run_.reset(); }
 
   bool waits() const { return then_ != nullptr; }
   std::optional<Inquiry> take_inquiry() { return std::exchange(inquiry_, std::nullopt); }
+  // Of that inquiry. See kCheckHeader. Its reply is empty.
+  bool only_checks() const { return only_checks_; }
   Result<> resume(Result<Reply> reply);
 
  private:
   using PortalPtr = std::shared_ptr<Portal>;
+  // Whether rows must fit what the client was told of their statement, or come with a description of their own.
+  enum class Promise : std::uint8_t { kept, none };
 
   Result<std::shared_ptr<Statement>> prepare(Command command, std::vector<std::uint32_t> types, std::size_t size_bytes);
   Result<std::shared_ptr<Statement>> find_statement(const std::string& name) const;
   Result<PortalPtr> find_portal(const std::string& name) const;
   Result<> check_usable(const Command& command) const;
   Result<> open_portal(const Binding& binding, std::shared_ptr<Statement> statement);
+  PortalPtr new_portal(std::shared_ptr<Statement> statement) const;
 
-  Inquiry inquiry_of(const Statement& statement) const;
+  Inquiry inquiry_of(const Statement& statement, const Settings& settings) const;
   Result<> ask(Inquiry inquiry, Fn<Result<>(Result<Reply>)> then);
   Result<> with_description(const std::shared_ptr<Statement>& statement, Then then);
   // Goes on also if the portal has proved too large.
-  Result<> try_rows(const PortalPtr& portal, std::uint64_t most_rows, Then then);
-  // The client will take up to `wanted` rows for now.
+  Result<> try_rows(const PortalPtr& portal, std::uint64_t most_rows, Promise promise, Then then);
+  Result<> with_rights(const PortalPtr& portal, Then then);
+  // The client will take up to `wanted` rows for now. Rows that were kept need the token and its rights again.
   Result<> with_rows(const PortalPtr& portal, std::uint64_t wanted, Then then);
   Result<> keep_rows(Portal& portal, Reply reply);
   Result<std::vector<Field>> local_fields(const Command& command) const;
@@ -101,7 +109,9 @@ class Executor {
   std::map<std::string, std::shared_ptr<Statement>> statements_;
   std::map<std::string, PortalPtr> portals_;
   std::optional<Inquiry> inquiry_;
+  bool only_checks_ = false;
   Fn<Result<>(Result<Reply>)> then_;
+  std::weak_ptr<Portal> just_run_;  // By Describe, with which its Execute usually arrives.
 };
 
 }  // namespace th::pgwire

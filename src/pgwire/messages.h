@@ -28,6 +28,8 @@ struct Field {
   std::uint32_t type = 0;
   std::int16_t size_bytes = -1;
   std::int32_t modifier = -1;
+
+  bool operator==(const Field&) const = default;
 };
 
 // Which of some values are binary: none, all, or each as listed.

@@ -38,7 +38,10 @@ std::size_t Session::feed(std::string_view input) {
     has_yielded_ = steps == kStepsOfATurn || output_.size_bytes() >= kOutputOfATurnBytes;
     if (has_yielded_) break;
     const std::optional<std::size_t> more = step(input.substr(used));
-    if (!more) break;
+    if (!more) {
+      executor_.await_client();
+      break;
+    }
     used += *more;
   }
   return has_ended() ? input.size() : used;
@@ -265,7 +268,8 @@ std::optional<Request> Session::take_request() {
   if (std::exchange(wants_check_, false)) return Request{user_, token_, {}, kLogInTimeout};
   const std::optional<Inquiry> inquiry = executor_.take_inquiry();
   if (!inquiry) return std::nullopt;
-  return Request{user_, token_, encode(*inquiry), statement_timeout_of(inquiry->session.settings)};
+  return Request{user_, token_, encode(*inquiry), statement_timeout_of(inquiry->session.settings),
+                 executor_.only_checks()};
 }
 
 void Session::answer(Result<Bytes> body) {
@@ -276,7 +280,8 @@ void Session::answer(Result<Bytes> body) {
     if (!is_unknown) return end(refuse("cannot_connect_now", "{}", body.error().detail).error());
     return end(refuse("invalid_password", "password authentication failed: {}", body.error().detail).error());
   }
-  if (is_unknown) return end(body.error());
+  if (is_unknown || (!body && body.error().reason == "handed_over")) return end(body.error());
+  if (body && executor_.only_checks()) return settle(executor_.resume(Reply()));
   settle(executor_.resume(body ? Reply::from_body(*std::move(body)) : std::unexpected(std::move(body).error())));
 }
 

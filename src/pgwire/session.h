@@ -8,8 +8,9 @@ namespace th::pgwire {
 struct Request {
   std::string user;
   std::string token;
-  Bytes body;          // See Inquiry.
-  Duration timeout{};  // Zero for as long as a call may take.
+  Bytes body;                // See Inquiry.
+  Duration timeout{};        // Zero for as long as a call may take.
+  bool only_checks = false;  // See kCheckHeader.
 };
 
 // With this, another connection can cancel a session's statement.

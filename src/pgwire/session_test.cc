@@ -87,7 +87,11 @@ class Player {
     const std::optional<Request> request = session_.take_request();
     if (!request) return false;
     const Inquiry inquiry = decode<Inquiry>(request->body).value_or(Inquiry{.sql = "log in"});
-    played_ += fmt::format("? {}{}", inquiry.only_describes ? "describe " : "", inquiry.sql);
+    played_ += fmt::format("? {}{}",
+                           request->only_checks     ? "check "
+                           : inquiry.only_describes ? "describe "
+                                                    : "",
+                           inquiry.sql);
     if (request->timeout > 0us) played_ += fmt::format(" within {} ms", request->timeout / 1ms);
     const bool stays_open = transcript_.starts_with(played_ + " ...");
     played_ += stays_open ? " ...\n" : "\n";
@@ -185,7 +189,7 @@ TEST(Session, DoesNothingWithoutAToken) {
   expect_transcript("\n>> user|ann|\n< R 3\n> psecret|\n? log in within 10000 ms ...\n! no_leader\n< E FATAL 57P03\n");
 }
 
-TEST(Session, MakesOneCallForAStatementAndNoneForItsFurtherRows) {
+TEST(Session, MakesOneCallForAStatementAndOnlyChecksTheRightsForItsFurtherRows) {
   expect_after_log_in(R"(
 > P|select g from t order by a limit 3|||
 < 1
@@ -195,9 +199,11 @@ TEST(Session, MakesOneCallForAStatementAndNoneForItsFurtherRows) {
 ? select g from t order by a limit 3
 < T g:23
 > E||||^
+? check select g from t order by a limit 3
 < D -2147483648
 < s
 > E|||||
+? check select g from t order by a limit 3
 < D -1
 < D null
 < C SELECT 2

@@ -15,7 +15,9 @@ inline constexpr std::string_view kRoute = "POST /v1/query";
 // What a query's request has as its `caller`: the tables that it may read, as the node that took its token knows them.
 std::string spell_readable(const Rights& rights);
 
+struct Question;
 // Whether the caller may read the query's tables, which may have been dropped.
+Result<> check_right(const Question& question, const Catalog& catalog);
 Result<> check_right(const abi::Request& request, const Catalog& catalog);
 
 // Of the function with these arguments.

@@ -43,8 +43,13 @@ const Layout* find_layout(const TableName& name, std::string_view readable, cons
 }
 
 Result<> check_right(const abi::Request& request, const Catalog& catalog) {
-  const Question question = TH_TRY(question_of(request));
-  const Statement statement = TH_TRY(parse(question.sql, {question.parameters, question.parameter_types}));
+  return check_right(TH_TRY(question_of(request)), catalog);
+}
+
+Result<> check_right(const Question& question, const Catalog& catalog) {
+  const bool lacks_values = question.parameters.size() < question.parameter_types.size();
+  const Statement statement =
+      TH_TRY(parse(question.sql, {question.parameters, question.parameter_types, lacks_values}));
   for (const TableName& name : statement.parsed->tables) {
     if (find_layout(name, question.readable, catalog) != nullptr) continue;
     const Result<Table> table = find_stored_table(name, question.readable, catalog);

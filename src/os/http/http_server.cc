@@ -41,6 +41,13 @@ void HttpServer::serve_postgres(std::unique_ptr<Listener> own_listener) {
 
 void HttpServer::start(HttpHandler& handler) {
   prometheus::Gauge& sessions = metrics_.gauge("postgres_connections", "Open connections from PostgreSQL's clients.");
+  readiness_.emplace(io_.main(), handler, [this](const Error& cause) {
+    for (PgConnection::Home& home : pg_homes_) {
+      home.loop.post([&home, cause] {
+        for (const auto& connection : home.open) connection->send_away(cause);
+      });
+    }
+  });
   for (EventLoop* const loop : io_.loops()) {
     homes_.push_back({*loop,
                       io_.main(),
@@ -55,7 +62,7 @@ void HttpServer::start(HttpHandler& handler) {
                       closing_,
                       {}});
     pg_homes_.push_back({*loop, io_.main(), handler, limits_, sessions, connections_, body_bytes_, answer_bytes_,
-                         unsent_answers_, closing_, statements_});
+                         unsent_answers_, closing_, statements_, *readiness_});
   }
   listener_->start(std::bind_front(&HttpServer::accept, this, std::ref(*listener_), protocols_));
   if (pg_listener_)

@@ -44,6 +44,7 @@ class HttpServer {
   bool closing_ = false;
   std::deque<HttpConnection::Home> homes_;
   PgConnection::Running statements_;
+  std::optional<pgwire::Readiness> readiness_;
   std::deque<PgConnection::Home> pg_homes_;
   std::deque<TlsDoor> doors_;
   std::size_t accepted_ = 0;

@@ -123,7 +123,8 @@ void PgConnection::send_request(pgwire::Request request) {
     pgwire::run_errand(home_.main, home_.handler, home_.limits, std::move(request), crowds_node, given_up, finish);
   };
   // Never from inside this call, even if both loops are one.
-  home_.main.post(std::move(run));
+  if (session_.is_logged_in()) return home_.main.post(std::move(run));
+  home_.main.post([&readiness = home_.readiness, run = std::move(run)]() mutable { readiness.await(std::move(run)); });
 }
 
 void PgConnection::take_answer(std::uint64_t number, Result<Bytes> body, Quota::Share unsent) {
@@ -160,6 +161,13 @@ void PgConnection::on_drained() {
 }
 
 // ---- Ending
+
+void PgConnection::send_away(const Error& cause) {
+  if (closed_ || requests_ == 0 || session_.has_ended()) return;
+  if (given_up_) *given_up_ = true;
+  session_.end(cause);
+  go_on();
+}
 
 // Analysts and pools leave their connections idle for hours, so one ends only if others need its seat or its memory.
 void PgConnection::watch(Duration idle) {

@@ -6,6 +6,7 @@
 #include "env/http.h"
 #include "os/http/quota.h"
 #include "os/net/stream.h"
+#include "pgwire/readiness.h"
 #include "pgwire/session.h"
 
 namespace th {
@@ -30,6 +31,7 @@ class PgConnection final : Stream::Owner, public std::enable_shared_from_this<Pg
     Quota& unsent_answers;
     const bool& closing;  // Main loop only.
     Running& running;
+    pgwire::Readiness& readiness;  // Main loop only.
     std::unordered_set<std::shared_ptr<PgConnection>> open;
   };
 
@@ -37,6 +39,8 @@ class PgConnection final : Stream::Owner, public std::enable_shared_from_this<Pg
   PgConnection(Home& home, std::unique_ptr<Stream> stream, Quota::Share seat, std::optional<Error> refusal);
 
   void start();
+  // Ends the session, if it has given its password.
+  void send_away(const Error& cause);
 
  private:
   std::size_t on_input(std::string_view bytes) override;
