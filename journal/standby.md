@@ -49,5 +49,4 @@ The manual had said that a lost primary loses about a second. With a distant arc
 - One node carries a fill, with six groups at a time.
 - The standby is closed while it is filled again. Filling a second generation beside the first would take twice the disk.
 - The menu of filters is in no log, as its values may be personal. So a standby has sums only for what it is asked.
-- A result group is not emptied for a fill. After a rescue of the primary, the standby may keep a result that the primary has lost.
 - A cut waits for the compiler when the primary has deployed a service.

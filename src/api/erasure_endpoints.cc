@@ -2,6 +2,7 @@
 
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
+#include "api/found_table.h"
 #include "archive/archiver.h"
 #include "base/contains.h"
 #include "cluster/membership/changer.h"
@@ -41,8 +42,9 @@ struct AskCopyStamp {
 };
 
 struct HeldTables {
-  std::vector<TableId> unlisted;    // By the catalog of the node that answers.
-  std::vector<TableId> successors;  // Swapped in, which that catalog has yet to learn. See RecallSwap.
+  std::vector<TableId> unlisted;            // By the catalog of the node that answers.
+  std::vector<TableId> successors;          // Swapped in, which that catalog has yet to learn. See RecallSwap.
+  Since<4, std::vector<FoundTable>> found;  // The unlisted.
 };
 
 // To a partition's leader, from level 3 on.
@@ -54,9 +56,13 @@ struct AskHeldTables {
 
 HeldTables held_tables(const Catalog& catalog, const PartitionVersion& stored) {
   HeldTables held;
+  std::vector<FoundTable> found;
   for (const auto& [id, version] : stored.table_versions()) {
-    if (catalog.find_table(id).second == nullptr) held.unlisted.push_back(id);
+    if (catalog.find_table(id).second != nullptr) continue;
+    held.unlisted.push_back(id);
+    found.push_back(found_in(stored, id, version));
   }
+  held.found.set(catalog.level, std::move(found));
   for (const auto& [name, table] : catalog.tables) {
     if (const TableId next = stored.successor_of(table.id, table.first_generation())) held.successors.push_back(next);
   }
@@ -96,7 +102,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
   }
 
  private:
-  // A table or stage that the catalog has forgotten may have the erased rows.
+  // A stage that the catalog has forgotten may have the erased rows. A forgotten table is listed again.
   void find_forgotten_tables() {
     unanswered_ = catalog_->partitions;
     for (PartitionId id; id.value < catalog_->partitions; id = id.next()) {
@@ -109,6 +115,9 @@ class Purge : public std::enable_shared_from_this<Purge> {
   void take(GroupId group, const Result<HeldTables>& held) {
     if (held) {
       unlisted_.insert(held->unlisted.begin(), held->unlisted.end());
+      for (const FoundTable& found : *held->found) {
+        if (found.version >= found_[found.id].version) found_[found.id] = found;
+      }
       successors_.insert(held->successors.begin(), held->successors.end());
     } else {
       failed_group_ = group;
@@ -139,6 +148,9 @@ class Purge : public std::enable_shared_from_this<Purge> {
     DisownForgotten disown;
     std::ranges::set_difference(unlisted_, successors_, std::back_inserter(disown.tables));
     if (disown.tables.empty()) return void_stage();
+    std::vector<FoundTable> found;
+    for (const auto& [id, table] : found_) found.push_back(table);
+    disown.found.set(parts_.env.level, std::move(found));
     change(std::move(disown), [](Purge& purge) { purge.void_stage(); });
   }
 
@@ -286,6 +298,7 @@ class Purge : public std::enable_shared_from_this<Purge> {
   std::vector<NodeId> leaders_;  // By GroupId, like the next.
   std::vector<LogIndex> through_;
   std::set<TableId> unlisted_;
+  std::map<TableId, FoundTable> found_;
   std::set<TableId> successors_;
   std::size_t unanswered_ = 0;
   unsigned passes_ = 0;
@@ -358,8 +371,10 @@ Result<> purge_table(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_name(exchange.parameters[0]));
   const std::string& archive = parts.cluster.catalog()->archive;
   if (!archive.empty() && exchange.request.header("tallyhost-keep-archive")) {
-    return fail(Code::conflict, "ends_archive",
-                "a purge drops all that the archive in {} holds so far, so no earlier time can be restored", archive);
+    return fail(
+        Code::conflict, "ends_archive",
+        "a purge drops all that the archive in {} holds so far, of every table, so no earlier time can be restored",
+        archive);
   }
   purge_all(parts, exchange.parameters[0], exchange.answer<Unheard>(render_unheard));
   return {};

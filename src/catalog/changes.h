@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "catalog/catalog.h"
+#include "catalog/forgotten.h"
 
 // What users can ask of the catalog.
 namespace th {
@@ -151,6 +152,7 @@ struct ReopenTable {
 // For a purge: the partitions drop those of these tables and stages that the catalog does not list.
 struct DisownForgotten {
   std::vector<TableId> tables;
+  Since<4, std::vector<FoundTable>> found;  // Of those. Forgotten tables among them are recovered instead.
 };
 
 // The rest are of catalog/standby.h.

@@ -260,7 +260,8 @@ Result<> run(Catalog& catalog, const NoteUnheard& note) {
 Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
   const auto is_its_job = [&](const auto& each) { return each.second.table.id == repeat.table; };
   if (!catalog.has_dropped(repeat.table) || std::ranges::any_of(catalog.table_jobs, is_its_job)) return {};
-  queue_drop_again(catalog, repeat.table);
+  if (!repeat.found.is_left_out()) recover_if_forgotten(catalog, *repeat.found);
+  if (catalog.has_dropped(repeat.table)) queue_drop_again(catalog, repeat.table);
   ++catalog.version;
   return {};
 }

@@ -95,6 +95,7 @@ struct NoteUnheard {
 // A partition still has this table. If it has been dropped, every partition is told so again. See TableKeeper.
 struct RepeatDrop {
   TableId table;
+  Since<4, FoundTable> found;  // A forgotten table is recovered instead.
 };
 
 // Only releases that counted their ids wrote this, after a rescue.

@@ -30,7 +30,7 @@ TableId new_table_id(Catalog& catalog, std::uint64_t seed) {
 TableId new_stage_id(Catalog& catalog, std::uint64_t seed) {
   std::set<TableId> in_use;
   for (const auto& [name, table] : catalog.tables_and_stages()) in_use.insert(table->id);
-  const auto has_gone = [&](TableId id) { return (id.value & kHighBit) != 0 && !in_use.contains(id); };
+  const auto has_gone = [&](TableId id) { return is_stage_id(id) && !in_use.contains(id); };
   std::vector<TableId>& drawn = catalog.drawn_tables;
   if (std::ranges::count_if(drawn, has_gone) >= kGoneStagesKept) drawn.erase(std::ranges::find_if(drawn, has_gone));
   catalog.disowns_forgotten_tables = !catalog.lost.empty();
@@ -38,6 +38,8 @@ TableId new_stage_id(Catalog& catalog, std::uint64_t seed) {
   while (contains(drawn, TableId(low_bits | kHighBit))) ++low_bits;
   return drawn.emplace_back(low_bits | kHighBit);
 }
+
+bool is_stage_id(TableId id) { return (id.value & kHighBit) != 0; }
 
 PrincipalInfo new_principal(Catalog& catalog, std::string_view name, std::uint64_t seed) {
   if (seed != 0) {

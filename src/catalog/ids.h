@@ -15,6 +15,7 @@ TableId new_table_id(Catalog& catalog, std::uint64_t seed);
 // the latest of those that have gone. If a forgotten one is drawn again, the partitions refuse that stage, and the next
 // try gets another.
 TableId new_stage_id(Catalog& catalog, std::uint64_t seed);
+bool is_stage_id(TableId id);
 
 // Without rights or tokens.
 PrincipalInfo new_principal(Catalog& catalog, std::string_view name, std::uint64_t seed);

@@ -201,6 +201,7 @@ Result<> run(Catalog& catalog, const ReopenTable& reopen) {
 Result<> run(Catalog& catalog, const DisownForgotten& disown) {
   TH_TRY(check_staging_level(catalog.level));
   if (catalog.restoring) return {};  // It lists its tables last.
+  for (const FoundTable& found : *disown.found) recover_if_forgotten(catalog, found);
   for (const TableId table : disown.tables) {
     const auto is_its_job = [&](const auto& each) { return each.second.table.id == table; };
     if (catalog.find_table(table).second == nullptr && std::ranges::none_of(catalog.table_jobs, is_its_job))

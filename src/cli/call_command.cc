@@ -129,7 +129,7 @@ Result<> send_call(const CallOptions& options, HttpRequest request) {
   if (const auto timing = header_value(response.headers, "server-timing"); timing && options.explain)
     print_timing(*timing);
   if (!published) return std::unexpected(to_error(response));
-  if (options.explain)
+  if (options.explain && !header_value(response.headers, "tallyhost-as-of"))  // A standby keeps no receipt.
     TH_TRY(
         print_receipt(options.client, std::string(header_value(response.headers, "tallyhost-call-id").value_or(""))));
   if (response.status >= 400)

@@ -1,3 +1,7 @@
+#include <unistd.h>
+
+#include <iostream>
+
 #include "cli/backup_folder.h"
 #include "cli/json_client.h"
 #include "cli/load/deletion.h"
@@ -83,6 +87,14 @@ Result<> drop(const TableOptions& options) {
   return {};
 }
 
+// Only a person at a terminal is asked.
+bool is_confirmed() {
+  if (isatty(STDIN_FILENO) == 0 || isatty(STDERR_FILENO) == 0) return true;
+  fmt::print(stderr, "Type yes to go on: ");
+  std::string word;
+  return std::getline(std::cin, word) && word == "yes";
+}
+
 // One attempt may take as long as rewriting a node's blocks does. To wait for a backup is no failure.
 Result<> purge(const TableOptions& options) {
   constexpr Duration kLongestPurge = 7h;
@@ -94,6 +106,8 @@ Result<> purge(const TableOptions& options) {
     auto response = client.send(request, kLongestPurge);
     if (!response && response.error().reason == "ends_archive") {
       fmt::print(stderr, "Note that {}.\n", response.error().detail);
+      if (!options.yes && !is_confirmed())
+        return Result<HttpResponse>(fail(Code::conflict, "not_confirmed", "nothing was purged"));
       request.headers.clear();
       response = client.send(request, kLongestPurge);
     }
@@ -182,7 +196,8 @@ void add_table_command(CLI::App& app) {
   rename.add_option("NEW", options->new_name)->required();
   named("drop-column", "Erase a column and its values", drop_column).add_option("NAME", options->column)->required();
   named("drop", "Erase a table and its rows", drop).add_flag("--yes", options->yes, "Confirms it");
-  named("purge", "Take deleted rows, dropped columns and dropped tables off every disk now", purge);
+  named("purge", "Take deleted rows, dropped columns and dropped tables off every disk now", purge)
+      .add_flag("--yes", options->yes, "Do not ask before the archive loses its earlier times");
   CLI::App& read = named("rows", "Print the rows of one partition key, as NDJSON", rows);
   read.add_option("--key", options->key, "A value of the partition column")->required();
   read.add_option("--limit", options->limit, "The most rows; without it, more than 1000 is an error");

@@ -1,5 +1,6 @@
 #include "node/table_keeper.h"
 
+#include "api/found_table.h"
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/limits.h"
@@ -23,8 +24,8 @@ void TableKeeper::sweep() {
     repairs.push_back({kCatalogGroup, encode(CatalogCommand(swap))});
     strays_.erase(swap.successor.table);
   }
-  for (const TableId table : std::exchange(strays_, {}))
-    repairs.push_back({kCatalogGroup, encode(CatalogCommand(RepeatDrop{table}))});
+  for (const auto& [table, repeat] : std::exchange(strays_, {}))
+    repairs.push_back({kCatalogGroup, encode(CatalogCommand(repeat))});
   for (const auto& [table, recall] : std::exchange(recalls_, {}))
     repairs.push_back({kCatalogGroup, encode(CatalogCommand(recall))});
   const Duration interval = env_.limits.sweep_interval;
@@ -64,7 +65,9 @@ void TableKeeper::compare(GroupId group) {
         [](const Result<Bytes>& /*the next sweep makes up for a failure*/) {}, /*from_reserve=*/true);
   }
   for (const auto& [id, version] : versions) {
-    if (catalog.has_dropped(id)) strays_.insert(id);
+    if (!catalog.has_dropped(id)) continue;
+    strays_[id].table = id;
+    strays_[id].found.set(env_.level, found_in(*stored, id, version));
   }
 }
 

@@ -29,7 +29,7 @@ class TableKeeper {
   Replicas& replicas_;
   Cluster& cluster_;
   Timer timer_;
-  std::set<TableId> strays_;
+  std::map<TableId, RepeatDrop> strays_;
   std::map<TableId, RecallTable> recalls_;
   std::map<TableId, RecallSwap> swaps_;
 };

@@ -54,6 +54,8 @@ class PartitionVersion : public std::enable_shared_from_this<PartitionVersion> {
   std::map<TableId, std::uint64_t> table_versions() const;
   // If it has dropped `table`: the generation that swaps have put in its place. Otherwise none.
   TableId successor_of(TableId table, TableId first_generation) const;
+  // Its own id, unless a swap has put it in the place of another.
+  TableId first_generation_of(TableId table) const;
   // By name, the feeds whose records it keeps for the table. It may be null.
   using Feeds = std::shared_ptr<const FeedStates>;
   Feeds feeds_of(TableId table) const;

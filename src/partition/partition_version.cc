@@ -81,6 +81,13 @@ TableId PartitionVersion::successor_of(TableId table, TableId first_generation) 
   return {};
 }
 
+TableId PartitionVersion::first_generation_of(TableId table) const {
+  const TableGroup* const group = group_of(table);
+  if (group == nullptr) return table;
+  const auto swapped = std::ranges::find(group->swapped_in, table, &std::pair<TableId, TableId>::first);
+  return swapped == group->swapped_in.end() ? table : swapped->second;
+}
+
 PartitionVersion::Feeds PartitionVersion::feeds_of(TableId table) const {
   const TableGroup* const group = group_of(table);
   return group != nullptr && group->feeds.contains(table) ? group->feeds.at(table) : nullptr;

@@ -1,6 +1,7 @@
 // The log is kept for a reader that is behind.
 
 #include "replica/fixture_test.h"
+#include "replica/room.h"
 
 namespace th::replica::test {
 namespace {
@@ -26,6 +27,27 @@ TEST(ReadLogs, ABackupReleasesNothingThatTheArchiveHasYetToRead) {
     for (int entry = 0; entry < 50; ++entry) ASSERT_TRUE(nodes.write(Bytes(2000, 'x')));
     nodes.world.run_for(1s);
   }
+}
+
+TEST(ReadLogs, LargeWritesGiveWayBeforeTheArchiveGetsAGap) {
+  Nodes nodes;
+  nodes.world.limits().log_segment_bytes = 32_KiB;
+  nodes.world.limits().log_keep_bytes = 256_KiB;
+  nodes.found(kGroup, {A});
+  const Limits& limits = nodes.world.limits();
+  nodes.world.host(A).disk().set_free_bytes(limits.disk_reserve_bytes + last_bytes(limits) + 24_MiB);
+  LogCursor archive{kGroup, nodes[A].status(kGroup)->committed};
+  int refused = 0;
+  for (int round = 0; round < 40; ++round) {
+    const Result<LogPage> page = nodes.world.await<std::vector<Result<LogPage>>>(
+        [&](auto done) { nodes[A].read_logs({archive}, Epoch(UINT64_MAX), 1, done); })[0];
+    ASSERT_TRUE(page) << page.error().detail;
+    archive.after = page->through;
+    for (int entry = 0; entry < 10; ++entry) refused += nodes.propose(A, Bytes(32_KiB, 'x')) ? 0 : 1;
+    ASSERT_TRUE(nodes.write("small"));
+    nodes.world.run_for(1s);
+  }
+  EXPECT_GT(refused, 0);
 }
 
 }  // namespace

@@ -76,7 +76,10 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
     TH_PROBE("replica.disk_full");
     return refuse(fail(Code::disk_full, "disk_full", "the disks that hold group {} are full", group));
   }
-  if (parts.machines.overloaded(*replica) || (rows && parts.checkpoints.behind())) {
+  // A load gives way before the archive gets a gap. Smaller writes never wait for that.
+  constexpr std::size_t kLeastBulkBytes = 2_KiB;
+  const bool yields = command.size() >= kLeastBulkBytes && parts.store.is_outrunning_archive();
+  if (parts.machines.overloaded(*replica) || (rows && (yields || parts.checkpoints.behind()))) {
     TH_PROBE("replica.overloaded");
     return refuse(fail(Code::unavailable, "overloaded", "group {} has too many writes waiting", group));
   }

@@ -315,7 +315,10 @@ std::uint64_t Store::segment_to_hold(const Replica& replica, std::optional<LogIn
 void Store::trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool has_room) {
   std::uint64_t needed = node_segment_;
   std::uint64_t keep = UINT64_MAX;
+  std::uint64_t unarchived = UINT64_MAX;
   for (const auto& [id, replica] : groups_.all()) {
+    if (has_room && env_.loop.now() < replica->archive_mark.until)
+      unarchived = std::min(unarchived, segment_to_hold(*replica, replica->archive_mark.after, backlog_bytes));
     needed = std::min(needed, first_needed_segment(*replica));
     for (const ReadMark& mark : {replica->archive_mark, replica->backup_mark}) {
       needed = std::min(needed, segment_to_hold(*replica, mark.after, unread_bytes));
@@ -328,6 +331,8 @@ void Store::trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool h
     for (const CheckpointFile& file : replica->base.checkpoint.files) copy_bytes += file.size_bytes;
     keep = std::min(keep, segment_to_hold(*replica, replica->filed_tail_after, copy_bytes));
   }
+  is_outrunning_archive_ =
+      unarchived != UINT64_MAX && weight_from(unarchived) > std::max(unread_bytes, backlog_bytes / 2);
   keep = std::min(keep, needed);
   weight_for_copies_ = weight_from(keep) - weight_from(needed);
   if (keep <= wal_->oldest_segment()) return;

@@ -88,9 +88,11 @@ class Store {
   std::uint64_t oldest_segment() const { return wal_->oldest_segment(); }
   // Frees the segments that no one needs. A reader of the logs may hold back this much of them. Where there is
   // room, the tail of a copy may hold back as much as the copy's size, and a reader that is at work
-  // `backlog_bytes`. Those two count as weight_for_copies(), for which no write waits.
+  // `backlog_bytes`. Those two count as weight_for_copies().
   void trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool has_room);
   std::uint64_t weight_for_copies() const { return weight_for_copies_; }
+  // As of the last trim(), an archive that is at work held back over half of `backlog_bytes`.
+  bool is_outrunning_archive() const { return is_outrunning_archive_; }
   void free_spares() { wal_->free_spares(); }
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }
@@ -133,6 +135,7 @@ class Store {
   std::uint64_t node_segment_ = 0;
   std::uint64_t condemned_segment_ = 0;
   std::uint64_t weight_for_copies_ = 0;
+  bool is_outrunning_archive_ = false;
   std::map<GroupId, Tombstone> tombstones_;
   Generations generations_;
   std::uint64_t generations_written_ = 0;  // `written_` when a peer's was last raised.

@@ -98,6 +98,7 @@ def test_a_standby_lists_sources_and_tells_a_driver_what_it_is(start_cluster, tm
 
     assert (role_of(sites.primary), role_of(sites.standby)) == (("off", (False,)), ("on", (True,)))
     assert b"more.csv" in sites.standby.retrying("GET", "/v1/tables/notes/sources").body
+    assert "STAGE" in sites.standby.cli("query", TOTALS["sql"], "--explain").stdout
     sites.standby.cli("promote")
     assert role_of(sites.standby) == ("off", (False,))
 

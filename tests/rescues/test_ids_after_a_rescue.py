@@ -4,6 +4,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually
 
@@ -68,6 +69,25 @@ def test_two_rescues_from_one_copy_give_out_different_ids(start_cluster: StartCl
         cluster.await_healthy()
         cluster.create_table(table, SCHEMA)
         assert cluster.insert(table, ROWS)["inserted"] == len(ROWS)
+
+
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_a_forgotten_table_is_recovered(start_cluster: StartCluster, tmp_path: Path, is_purged: bool) -> None:
+    cluster = start_cluster(nodes=6, partitions=1)
+    survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
+    cluster.create_table("forgotten", SCHEMA)
+    cluster.insert("forgotten", ROWS)
+    cluster.cli("table", "purge", "forgotten")  # It waits for every replica.
+    rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    cluster.await_healthy()
+    cluster.cli("table", "purge", "other") if is_purged else cluster.create_table("other", SCHEMA)
+
+    def recovered() -> set[str]:
+        return {table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]} - {"other"}
+
+    [name] = eventually(recovered, "the forgotten table")
+    assert name.startswith("recovered_")
+    assert cluster.retrying("POST", "/v1/query", {"sql": f"select id from {name} order by id"}).ok()["rows"] == ROWS
 
 
 def test_the_keyed_rows_of_a_principal_that_is_made_again_are_not_doubled(

@@ -1,0 +1,22 @@
+#include "catalog/forgotten.h"
+
+#include "base/contains.h"
+#include "catalog/ids.h"
+
+namespace th {
+
+void recover_if_forgotten(Catalog& catalog, const FoundTable& found) {
+  const auto is_known = [&](TableId id) { return id <= catalog.last_table || contains(catalog.drawn_tables, id); };
+  const auto succeeds_it = [&](const auto& named) { return named.second.first_generation() == found.first_generation; };
+  const std::string name = fmt::format("recovered_{}", found.id.value);
+  if (is_stage_id(found.first_generation) || is_known(found.id) || is_known(found.first_generation) ||
+      std::ranges::any_of(catalog.tables, succeeds_it) || catalog.tables.contains(name) ||
+      catalog.table_jobs.contains(name) || !validate(found.schema))
+    return;
+  TableInfo table{found.id, found.version, found.schema};
+  if (found.first_generation != found.id) table.first_id.set(catalog.level, found.first_generation);
+  catalog.drawn_tables.push_back(found.id);
+  catalog.table_jobs[name] = {std::move(table)};
+}
+
+}  // namespace th
