@@ -10,7 +10,7 @@
 
 **Fix:** A stop leaves a mark, which refuses a promotion without the flag. A standby writes a claim, and goes on only if it lists no other.
 
-**Test:** `test_a_stopped_archive_needs_the_flag_…` and `test_only_one_of_two_standbys_is_promoted` in `test_promotion.py`.
+**Test:** `test_a_stopped_archive_needs_the_flag_…` and `test_no_primary_is_stopped_beside_the_claim_…` in `test_promotion.py`.
 
 **Cost:** `archive stop` waits up to 3 s for its mark. Without that mark, as when the archive is out of reach, the primary counts as cut off.
 

@@ -192,6 +192,19 @@ def test_only_one_of_two_standbys_is_promoted(sites, start_cluster):
     assert sorted(statuses) == [200, 409]
 
 
+def test_no_primary_is_stopped_beside_the_claim_of_another_standby(start_cluster, tmp_path):
+    sites = Sites(start_cluster, tmp_path)
+    (claim := sites.archive / "claims" / ("0" * 16)).parent.mkdir()
+    claim.touch()
+    sites.standby.retrying("POST", "/v1/standby/promotion").ok()
+    assert not (sites.archive / "successor").exists()
+    eventually(lambda: "another standby" in sites.standby.status()["standby"]["trouble"], "the claim to be seen")
+    sites.primary.insert("notes", [note(100)])
+    claim.unlink()
+    assert "nothing is lost" in sites.standby.cli("promote").stdout
+    assert numbers(sites.standby) == set(range(101))
+
+
 @pytest.mark.uncached
 def test_a_failing_compile_stops_no_primary_and_blocks_no_promotion(start_cluster, tmp_path):
     sites = Sites(start_cluster, tmp_path)

@@ -134,15 +134,20 @@ void Follower::read() {
     stretch_ = std::move(found);
     if (!stretch_.new_base) promotion_.note_head(stretch_, began, loop.now(), is_asked);
     if (stretch_.end) stretch_.end->cursor.time_us = time_of(stretch_, began_us);
-    auto take = [this](const std::vector<Fenced>& fenced) {
-      if (!fenced[0].passed || fenced[0].hint.term != term_)
-        return connection_->end({Code::unavailable, "no_leader", "the catalog has no leader"});
-      if (is_ending_ || is_outdated()) return;
-      if (stretch_.new_base) return fill(*stretch_.new_base);
-      stretch_.end ? take_cut() : read();
-    };
-    context_.replicas.fence({kCatalogGroup}, kFenceTimeout, connection_->guard(std::move(take)));
+    pass_fence();
   });
+}
+
+// It keeps trying, as the backlog may have taken long to read. The keeper ends a follower whose term is over.
+void Follower::pass_fence() {
+  auto take = [this](const std::vector<Fenced>& fenced) {
+    if (!fenced[0].passed || fenced[0].hint.term != term_)
+      return void(context_.env.loop.start_timer(kPollGap, connection_->guard([this] { pass_fence(); })));
+    if (is_ending_ || is_outdated()) return;
+    if (stretch_.new_base) return fill(*stretch_.new_base);
+    stretch_.end ? take_cut() : read();
+  };
+  context_.replicas.fence({kCatalogGroup}, kFenceTimeout, connection_->guard(std::move(take)));
 }
 
 // The primary's clocks may be ahead. Of a point in the future, all that is known is that it was taken after its

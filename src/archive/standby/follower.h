@@ -34,6 +34,7 @@ class Follower {
   void choose_base();
   void fill(const Span& span);
   void read();
+  void pass_fence();
   void compile(std::shared_ptr<const Catalog> primary, Task then);
   std::int64_t time_of(const Stretch& stretch, std::int64_t read_us);
   void take_cut();

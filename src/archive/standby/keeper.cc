@@ -89,7 +89,9 @@ void StandbyKeeper::promote(bool awaits_primary, ChangeOrigin origin, Done<Unhea
     return done(std::unexpected(possible.error()));
   auto change = [this, awaits_primary, origin = std::move(origin),
                  done = std::move(done)](const Result<>& asked) mutable {
-    if (asked) return context_.cluster.change(AskPromotion{awaits_primary}, std::move(done), std::move(origin));
+    // The link may merely be full, and the follower looks again.
+    if (asked || asked.error().detail == Place::kHangs)
+      return context_.cluster.change(AskPromotion{awaits_primary}, std::move(done), std::move(origin));
     if (asked.error().reason == kOtherSuccessor || asked.error().reason == kArchiveStopped)
       return done(std::unexpected(asked.error()));
     done(fail(
