@@ -69,7 +69,8 @@ Result<> forget(const SourceOptions& options) {
     if (const auto note = follow::PgNote::of(source.feed.value_or(FeedState()));
         source.feed && note && !note->system.empty()) {
       fmt::print(
-          "PostgreSQL keeps its log until you run: SELECT pg_drop_replication_slot(slot_name) FROM "
+          "Unless another cluster uses the slot, PostgreSQL keeps its log until you run: SELECT "
+          "pg_drop_replication_slot(slot_name) FROM "
           "pg_replication_slots WHERE starts_with(slot_name, '{}')\n",
           follow::slot_prefix_of(TH_TRY(follow::feed_id_of(*source.feed, source.ticket.id))));
     }

@@ -310,10 +310,10 @@ def test_a_renamed_file_is_not_doubled_by_other_options(cluster: Cluster, tmp_pa
 def test_a_row_that_ties_with_the_stored_version_is_named(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, {**MOVING, "columns": [*MOVING["columns"], NOTE], "version_by": "step"})
     with following(cluster, table, tmp_path) as follower:
-        for note in "ab":
-            put(tmp_path / f"{note}.csv", f"id,account,step,note\n1,1,1,{note}\n")
-            await_a_look(cluster, table, follower)
-        assert follower.said().count("but other values") == 1
+        put(tmp_path / "a.csv", "id,account,step,note\n1,1,1,a\n")
+        await_a_look(cluster, table, follower)
+        put(tmp_path / "b.csv", "id,account,step,note\n1,1,1,b\n")
+        assert follower.failure().count("but other values") == 1
 
 
 def test_one_file_under_two_values_is_refused(cluster: Cluster, tmp_path: Path) -> None:

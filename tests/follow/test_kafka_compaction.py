@@ -85,7 +85,7 @@ def test_a_repeat_after_a_stop_and_a_gap_is_stale(cluster: Cluster, broker: Brok
     log.end += compacted
     add_after_a_gap(log, change("u", 2), KEY)
     add_rows(log, [9])
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, "--skip-lost") as follower:
         follower.until(lambda: LAST in stored(cluster, table))
     assert stored(cluster, table) == [(1, 7, 3), LAST]
 
@@ -109,7 +109,7 @@ def test_a_repeat_after_a_gap_is_stale_though_its_key_has_expired(cluster: Clust
     add_transactions(log)
     add_after_a_gap(log, change("u", 2), KEY)
     add_rows(log, [9])
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, "--skip-lost") as follower:
         follower.until(lambda: LAST in stored(cluster, table))
     assert stored(cluster, table) == [(1, 7, 3), OTHER, LAST]
 
@@ -144,7 +144,7 @@ def test_a_row_is_born_again_after_a_compacted_delete(cluster: Cluster, broker: 
 def test_a_repeat_after_a_compaction_of_unread_messages_is_stale(cluster: Cluster, broker: Broker) -> None:
     table = create(cluster, VERSIONED)
     url = compact_during_a_stop(cluster, broker, table, [change("c", 3), change("u", 2), change("u", 2)])
-    with following(cluster, table, url) as follower:
+    with following(cluster, table, url, "--skip-lost") as follower:
         assert catches_up(cluster, table, follower)
     assert stored(cluster, table) == [(1, 7, 3)]
 

@@ -251,8 +251,7 @@ def test_a_change_with_the_stored_version_is_named(cluster: Cluster, broker: Bro
     for step, note in [(1, "open"), (2, "paid"), (1, "open"), (2, "paid"), (2, "charged back")]:
         topic.logs[1].add(noted(1, step, note), KEY)
     with following(cluster, topic.table, topic.url) as follower:
-        assert catches_up(cluster, topic.table, follower)
-        assert re.findall(r"offset \d+ of partition \d+", follower.said()) == ["offset 4 of partition 1"]
+        assert re.findall(r"offset \d+ of partition \d+", follower.failure()) == ["offset 4 of partition 1"]
     assert (1, 7, 2, "paid") in table_rows(cluster, topic.table)
 
 

@@ -30,6 +30,12 @@ def test_a_table_with_long_values_is_refused_without_the_full_identity(cluster: 
         pair.await_equal(follower)
 
 
+def test_so_is_one_whose_row_is_long(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, definition=f"{NARROW}; alter table $ add more text, alter more set storage external")
+    pair.run("insert into $ values (1, 1, 1, repeat('a', 1300), 1, repeat('b', 1200))")
+    assert "REPLICA IDENTITY FULL" in pair.refusal()
+
+
 def test_long_values_that_are_not_followed_need_no_identity(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server, definition=f"{PLAIN}; alter table $ add blob text, alter blob set storage external")
     pair.run("insert into $ values (1, 1, 1, 'short', 1, repeat('long', 9000))")

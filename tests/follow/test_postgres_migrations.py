@@ -359,3 +359,14 @@ def test_a_filled_column_that_takes_a_name_here_costs_a_copy(cluster: Cluster, s
         if not runs:
             follower.start()
         pair.check_copied(follower, "other columns")
+
+
+def test_other_rows_make_up_for_none_that_a_new_partition_has_lost(cluster: Cluster, server: Postgres) -> None:
+    migration = f"""create table $_3 partition of $ {LATER}; insert into $ values (100, 7, 1);
+        alter table $ detach partition $_3; truncate $_3; insert into $_3 values (101, 7, 1);
+        alter table $ attach partition $_3 {LATER}"""
+    pair = Pair(cluster, server, definition=f"{PARTITIONED}; {FILL}")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run(migration)
+    assert "1 rows have gone" in pair.refusal()

@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 from conftest import StartCluster
 from feeds import MOVING, NUMBERED, KafkaFeed, stored
+from harness import Cluster, eventually
 from pairs import Pair, server
 from relay import relay
 from servers import Kafka, Postgres, following
@@ -68,3 +69,40 @@ def test_a_topic_goes_on_from_a_backup(
         new.cli("restore", tmp_path / "backup")
         with following(new, "t", *feed.arguments) as follower:
             follower.until(lambda: stored(new, "t") == feed.expected())
+
+
+def restored(start_cluster: StartCluster, pair: Pair, folder: Path) -> Cluster:
+    pair.cluster.cli("backup", folder)
+    drill = start_cluster(nodes=1, partitions=2)
+    drill.cli("restore", folder)
+    return drill
+
+
+def test_a_drill_leaves_a_running_original_its_slot(
+    start_cluster: StartCluster, server: Postgres, tmp_path: Path
+) -> None:
+    pair = Pair(start_cluster(nodes=1, partitions=2), server)
+    with pair.follow() as original:
+        assert pair.catches_up(original)
+        drill = restored(start_cluster, pair, tmp_path / "backup")
+        for flags in [], ["--end"]:
+            with following(drill, pair.name, server.url, *flags) as follower:
+                assert "another cluster" in follower.failure()
+        drill.cli("source", "forget", pair.name, f"postgres:shop/public.{pair.name}")
+        with following(drill, pair.name, server.url, "--copy-again") as follower:
+            follower.await_following()
+            pair.run("insert into $ values (1, 1, 1)")
+            follower.until(lambda: stored(drill, pair.name) == [(1, 1, 1)])
+        assert pair.catches_up(original)
+        assert "anew" not in original.said()
+
+
+@pytest.mark.xfail(strict=True, reason="nothing tells a stopped original from a lost one")
+def test_it_leaves_a_stopped_one_its_slot_too(start_cluster: StartCluster, server: Postgres, tmp_path: Path) -> None:
+    pair = Pair(start_cluster(nodes=1, partitions=2), server)
+    with pair.follow() as original:
+        assert pair.catches_up(original)
+        original.stop()
+    eventually(lambda: server.run("select count(*) from pg_locks where locktype = 'advisory'") == "0")
+    restored(start_cluster, pair, tmp_path / "backup").cli("follow", pair.name, server.url, "--end", check=False)
+    assert pair.slots()

@@ -121,6 +121,20 @@ def count_of(pair: Pair) -> int:
     return int(reply.ok()["rows"][0]["n"])
 
 
+def test_a_signal_between_two_sessions_completes_it(cluster: Cluster, server: Postgres) -> None:
+    pair, signals = Pair(cluster, server), [signal.SIGTERM]
+    cut_a_transaction(pair)
+
+    def admit(_method: str, path: str, _body: bytes) -> bool:
+        if path.endswith("/changes") and signals:
+            follower.process.send_signal(signals.pop())
+        return True
+
+    with relay(cluster, admit) as url, pair.follow("--url", url, "--token", cluster.token) as follower:
+        assert follower.process.wait(PATIENCE_S) == 0, follower.said()
+    assert count_of(pair) == 150_000
+
+
 def test_the_end_completes_a_half_stored_transaction(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server)
     cut_a_transaction(pair)

@@ -140,19 +140,8 @@ Result<> ChangeSink::await_sending() {
   if (!sending_.valid()) return failure_;
   const Result<ChangesOutcome> outcome = sending_.get();
   if (!outcome) return failure_ = std::unexpected(outcome.error());
-  name_ties(*outcome);
   saved_ = saving_;
-  return {};
-}
-
-void ChangeSink::name_ties(const ChangesOutcome& outcome) const {
-  std::vector<std::string> places;
-  for (const RowChange& change : *outcome.tied) places.push_back(spell_(change.lane, change.position));
-  if (places.empty()) return;
-  fmt::print(stderr,
-             "{} changes have the version that is stored for their keys, but other values, and were left out: {}. "
-             "Each change needs a greater version.\n",
-             *outcome.counts.ties, fmt::join(places, "; "));
+  return after_sending_ ? failure_ = after_sending_(*outcome) : Result<>();
 }
 
 }  // namespace th::follow

@@ -27,6 +27,8 @@ class ChangeSink {
   void note_ahead(std::function<Bytes()> note) { note_ = std::move(note); }
   // It runs before each batch or state is sent, and may use the follower. After an error nothing more is sent.
   void before_sending(std::function<Result<>()> step) { before_sending_ = std::move(step); }
+  // Likewise once a batch is stored, before its position is saved.
+  void after_sending(std::function<Result<>(const ChangesOutcome&)> step) { after_sending_ = std::move(step); }
 
   // A put or an erase. The positions of a lane ascend.
   Result<> add(RowChange change, std::span<const Value> row);
@@ -62,7 +64,6 @@ class ChangeSink {
   TransactionStep take_transaction_step();
   Result<> start_sending();
   Result<> await_sending();
-  void name_ties(const ChangesOutcome& outcome) const;
 
   Follower& follower_;
   const Schema schema_;
@@ -70,6 +71,7 @@ class ChangeSink {
   const Spell spell_;
   std::function<Bytes()> note_;
   std::function<Result<>()> before_sending_;
+  std::function<Result<>(const ChangesOutcome&)> after_sending_;
   FeedState state_;
   std::vector<RowChange> changes_;
   RowBatchBuilder rows_;

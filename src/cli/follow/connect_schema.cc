@@ -36,6 +36,25 @@ std::optional<absl::Time> time_by_epoch(std::string_view text, const Column& col
   return time_us != nullptr ? std::optional(absl::FromUnixMicros(*time_us)) : std::nullopt;
 }
 
+std::unexpected<Error> lacks_zone(const Column& column) {
+  return fail(Code::conflict, "unknown_zone", "the column {} has no time zone; give one, as in --timezone=UTC",
+              column.name);
+}
+
+// In its mode `isostring`, Debezium puts a Z after dates and after what a wall clock shows. Earlier releases took the
+// latter for UTC, and the stored keys must still be found.
+Result<> interpret_text(JsonField& field, std::string_view type, const Column& column, const Schema& table,
+                        const ReadOptions& options) {
+  if (!field.text.ends_with('Z')) return {};
+  if (field.text.size() != std::string_view("2026-01-15Z").size()) {
+    const bool stays_utc = options.iso_times_were_utc && (!options.timezone || is_key_or_version(table, column));
+    if (type != "io.debezium.time.IsoTimestamp" || stays_utc) return {};
+    if (!options.timezone) return lacks_zone(column);
+  }
+  field.text.remove_suffix(1);
+  return {};
+}
+
 std::string text_of(const json& object, const char* name) {
   const auto found = object.find(name);
   return found != object.end() && found->is_string() ? found->get<std::string>() : "";
@@ -80,6 +99,8 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
     return bad_value("column {}: {} is a decimal in Base64; set decimal.handling.mode=string in the connector",
                      column.name, quoted_text(field.text));
   }
+  if (column.type == ColumnType::timestamp && field.kind == JsonField::Kind::string)
+    return interpret_text(field, type, column, table, options);
   if (column.type != ColumnType::timestamp || field.kind != JsonField::Kind::number) return {};
   const bool has_schema = json_.starts_with('{');  // It would have named the type of a wall clock's count.
   if (!is_typed && (has_schema || !of_envelope_)) return {};
@@ -97,9 +118,7 @@ Result<> ConnectSchema::interpret(JsonField& field, const Column& column, const 
   const bool is_compared = contains(table.primary_key, column.id) || is_old_version;
   const bool is_instant = (!is_date && !of_envelope_ && !type.starts_with("io.debezium.")) ||
                           (options.old_feed && (!options.timezone || is_compared));
-  if (!is_instant && !is_date && !options.timezone)
-    return fail(Code::conflict, "unknown_zone", "the column {} has no time zone; give one, as in --timezone=UTC",
-                column.name);
+  if (!is_instant && !is_date && !options.timezone) return lacks_zone(column);
   std::string format = "%E4Y-%m-%d";
   if (is_instant || !is_date) format += "T%H:%M:%E*S";
   if (is_instant) format += 'Z';

@@ -1,5 +1,7 @@
 #include "cli/follow/feed_options.h"
 
+#include <absl/strings/numbers.h>
+
 #include "sandbox/time_zones.h"
 
 namespace th::follow {
@@ -98,6 +100,9 @@ Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Q
   ReadOptions options = TH_TRY(parse_read_options(all, find_system_zone));
   options.dates_in_utc = recorded.at(kBegun).ends_with(kWithoutZone);
   options.old_feed = is_of_old_feed(recorded);
+  options.iso_times_were_utc = !recorded.contains(kIsoTimes);
+  if (recorded.contains(kFirstTableVersion))
+    std::ignore = absl::SimpleAtoi(recorded.at(kFirstTableVersion), &options.first_table_version);
   if (recorded.contains(kOldVersion)) options.old_version = recorded.at(kOldVersion);
   return options;
 }

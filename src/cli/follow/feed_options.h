@@ -20,6 +20,10 @@ load::Query options_in_force(const Schema& schema, const SourceRecord& record);
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
                                       const std::optional<load::Query>& before);
 
+// Entries of a topic's record from release 0.10.0 on. See ReadOptions::first_table_version.
+inline constexpr const char* kFirstTableVersion = "first_table_version";
+inline constexpr const char* kIsoTimes = "iso_times";
+
 Result<ReadOptions> options_to_read_with(const load::Query& given, const load::Query& recorded);
 
 // A feed has no end at which its numbers could be judged together, as a file's are. So a text like 1.234 is

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "cli/follow/folder_scan.h"
 #include "cli/follow/late_file.h"
+#include "cli/follow/unseen_files.h"
 #include "cli/load/delta_mirror.h"
 #include "cli/load/lake_tables.h"
 #include "cli/load/progress.h"
@@ -27,6 +28,8 @@ constexpr Duration kShortestPause = 50ms;
 constexpr int kPausesForAScan = 4;
 // A growing file is hashed from its start for a twentieth of the time at most, to find edits of its loaded rows.
 constexpr int kPausesForAHash = 20;
+// No link moves twice within this time.
+constexpr Duration kLongestWatch = 10s;
 // A log is copied just after its last row. So of the files with one first key, only the latest few are compared.
 constexpr std::size_t kMostOriginals = 16;
 
@@ -147,6 +150,9 @@ class Folder {
                   follower_.name());
     FolderScan found = TH_TRY(FolderScan::take(follower_.options().place, linked_, reading_.file.folders == "columns"));
     if (!found.is_settled) return false;
+    if (is_ordered()) TH_TRY(moved_.see(follower_, found));
+    if (!scanned_ || Clock::now() - *scanned_ > kLongestWatch) TH_TRY(check_no_log_skipped(follower_, found));
+    scanned_ = Clock::now();
     for (const std::string& path : found.left_out) {
       if (!left_out_.contains(path)) fmt::print(stderr, "{}: it is left out for its extension\n", printable(path));
     }
@@ -286,7 +292,10 @@ class Folder {
       TH_TRY(note_rows(follower_, files[at].file, opened[at].passed_rows, state));
     const load::Sent sent = loader_.send(opened);
     TH_TRY(sent.outcome);
-    if (const Result<> tied = check_ties(sent.totals); !tied) load::print_note(printable(tied.error().detail));
+    if (const Result<> tied = check_ties(sent.totals); !tied) {
+      TH_TRY(follower_.reject(std::array{BadRecord{follower_.name(), tied.error()}}));
+      state.rejected += sent.totals.counts.at("ties");
+    }
     state_ = std::move(state);
     for (std::size_t at = 0; at < files.size(); ++at) note_sent(*batch[at], files[at].file);
     return {};
@@ -327,6 +336,7 @@ class Folder {
       TH_TRY(newer->confirm(read));
       for (const RowClash& clash : clashes) TH_TRY(check_late_rows(follower_.table(), late_file, read.file, clash));
     }
+    TH_TRY(moved_.check_not_older(late_file));
     return follower_.options().choices.alike_is_other ? Result<>() : check_originals(late, own, late_file);
   }
 
@@ -385,6 +395,8 @@ class Folder {
   std::vector<Watched*> oldest_first_;
   std::set<std::string> left_out_;
   std::map<std::string, Stamp> empty_;
+  MovedFiles moved_;
+  std::optional<Clock::time_point> scanned_;
 };
 
 Result<> check_open(const load::RemoteTable& table) {

@@ -56,6 +56,8 @@ void stop_on_signals() {
 
 bool is_stopping() { return stopping; }
 
+void put_off_stopping() { stopping = false; }
+
 void pause_for(Duration time) {
   for (const auto end = Clock::now() + time; !stopping && Clock::now() < end;)
     std::this_thread::sleep_until(std::min(end, Clock::now() + kShortestRetryPause));
@@ -122,6 +124,12 @@ Result<ReadOptions> Follower::choose_reading() {
       (state_.changes > 0 || !state_.sent.empty() || (!record_->options.empty() && TH_TRY(table_.has_rows(client_)))))
     before = options_in_force(table_.schema(), *record_);
   reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
+  if (!before && options_->place.starts_with("kafka:")) {
+    const bool is_bound = record_ && record_->options.contains(kFirstTableVersion);
+    reading_[kFirstTableVersion] =
+        is_bound ? record_->options.at(kFirstTableVersion) : std::to_string(table_.version());
+    reading_[kIsoTimes] = "local";
+  }
   return options_to_read_with(given, reading_);
 }
 

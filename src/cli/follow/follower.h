@@ -11,6 +11,8 @@ using Clock = std::chrono::steady_clock;
 // From now on, the first SIGINT, SIGTERM or SIGHUP asks the follower to finish its batch and return.
 void stop_on_signals();
 bool is_stopping();
+// Takes that request back, for the work that must precede the end. A second signal ends the program at once.
+void put_off_stopping();
 // It ends early if the follower is stopping.
 void pause_for(Duration time);
 
@@ -71,6 +73,9 @@ class Follower {
   // The stage takes the table's place as this source's mirror, and this follower goes on with the stage's record. If
   // the answer is lost, keep_trying() finds out which of the two has the name.
   Result<> swap(Follower stage);
+  // Whether it is only to complete the transactions that are stored in part.
+  bool is_finishing() const { return is_finishing_ || options_->end; }
+  void begin_finishing() { is_finishing_ = true; }
   // True from a start with --copy-again until a swap.
   bool owes_copy() const { return owes_copy_; }
 
@@ -111,6 +116,7 @@ class Follower {
   std::int64_t current_us_ = 0;  // As of the last request that succeeded.
   bool is_closed_ = false;
   bool owes_copy_ = false;
+  bool is_finishing_ = false;
   std::string new_schema_;  // For that copy.
   std::shared_ptr<const Descriptor> rejects_;
   std::optional<load::Replacement> stage_;  // If it is the follower of one.

@@ -1,12 +1,16 @@
 #include "cli/follow/json_events.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/check.h"
 #include "base/contains.h"
+#include "base/hash.h"
 #include "cli/follow/feed_options.h"
 #include "cli/follow/topic_rules.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/json_records.h"
 #include "ingest/write/partition_key.h"
+#include "rows/column/history.h"
 
 namespace th::follow {
 namespace {
@@ -20,6 +24,8 @@ constexpr std::array<std::string_view, 4> kUnchanged{
     "__debezium_unavailable_value",
     "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "5f5f646562657a69756d5f756e617661696c61626c655f76616c7565",
     R"({"__debezium_unavailable_value":"__debezium_unavailable_value"})"};
+
+constexpr std::string_view kDeletedMark = "__deleted";
 
 constexpr std::array<std::string_view, 8> kFieldsOfEnvelopes{"before", "after", "source", "op",
                                                              "ts_ms",  "ts_us", "ts_ns",  "transaction"};
@@ -69,6 +75,7 @@ JsonEvents::JsonEvents(const Schema& schema, const ReadOptions& options, bool fu
       full_identity_(full_identity),
       numbered_(numbering_columns(schema).has_value()),
       names_(schema_),
+      first_schema_(as_of(schema_, options.first_table_version)),
       rows_(schema_, options),
       old_keys_(of_keys_, options),
       new_keys_(of_keys_, options),
@@ -134,6 +141,31 @@ Result<bool> JsonEvents::is_envelope() const {
   return bad_value("it could be a row or an envelope, since the primary key has only names of an envelope's fields");
 }
 
+// A column stays bound to the field of the name that it began with. Beside that, `_id` or its new name is unknown.
+void JsonEvents::leave_out_twins(Object& object) {
+  if (!options_.ignore_unknown_columns) return;
+  std::erase_if(object.fields, [&, all = object.fields](const JsonField& field) {
+    const std::optional<std::size_t> at = names_.find(field.name);
+    if (!at) return false;
+    for (const Schema* schema : {&first_schema_, &schema_}) {
+      const std::string& name = schema->columns[*at].name;
+      if (field.name == name) return false;
+      if (std::ranges::count(all, name, &JsonField::name) > 0) return true;
+    }
+    return false;
+  });
+}
+
+std::optional<LoggedEvent> JsonEvents::logged_event() {
+  const JsonField* const source = row_ == &value_ ? nullptr : value_.find("source", Json::nested);
+  if (source == nullptr || !source_.parse(value_, *source)) return std::nullopt;
+  const JsonField* const lsn = source_.find("lsn", Json::number);
+  LoggedEvent event;
+  if (lsn == nullptr || !absl::SimpleAtoi(std::string(lsn->text), &event.lsn)) return std::nullopt;
+  event.hash = checksum(row_ != nullptr ? row_->text : key_text_, event.lsn);
+  return event;
+}
+
 Result<> JsonEvents::interpret(std::span<JsonField> fields, ConnectSchema& described) const {
   for (JsonField& field : fields) {
     const std::optional<std::size_t> at = names_.find(field.name);
@@ -158,13 +190,23 @@ Result<> JsonEvents::read_tombstone() {
   return {};
 }
 
+bool JsonEvents::has_column_for_marks() const {
+  const std::optional<std::size_t> at = names_.find(kDeletedMark);
+  return at &&
+         (schema_.columns[*at].name == kDeletedMark || former_owner(schema_, kDeletedMark) == &schema_.columns[*at]);
+}
+
 // A connector that flattens its envelopes may send a delete as the old row with a mark. A table with a column for that
 // mark keeps such rows.
 Result<> JsonEvents::read_plain() {
-  const auto mark = std::ranges::find(value_.fields, "__deleted", &JsonField::name);
-  if (mark == value_.fields.end() || names_.find(mark->name)) return read_row(value_);
+  const auto mark = std::ranges::find(value_.fields, kDeletedMark, &JsonField::name);
+  if (mark == value_.fields.end() || has_column_for_marks()) {
+    leave_out_twins(value_);
+    return read_row(value_);
+  }
   const bool deleted = mark->text == "true";
   value_.fields.erase(mark);
+  leave_out_twins(value_);
   if (!deleted) return read_row(value_);
   if (numbered_) return bad_value("a table without a key takes no delete");
   const Version version = TH_TRY(version_of_old_row());
@@ -185,6 +227,7 @@ Result<> JsonEvents::read_envelope(std::string_view operation) {
     return before != nullptr ? read_before(*before, /*is_delete=*/true) : lacks_old_row("its delete has no `before`");
   if (after == nullptr) return bad_value("it has no row `after`");
   TH_TRY(after_.parse(value_, *after));
+  leave_out_twins(after_);
   row_ = &after_;
   if (before != nullptr) TH_TRY(read_before(*before, /*is_delete=*/false));
   // Debezium turns a change of a message's key into a delete and an insert. So an update has moved no row if that key
@@ -212,6 +255,7 @@ Result<JsonEvents::Version> JsonEvents::version_of_old_row() {
 Result<> JsonEvents::read_before(const JsonField& before, bool is_delete) {
   const Version version = TH_TRY(version_of_old_row());
   TH_TRY(before_.parse(value_, before));
+  leave_out_twins(before_);
   if (const Column* const missing = missing_from(before_))
     return lacks_old_row(fmt::format("the event does not say which {} the row had", missing->name));
   Result<std::vector<Value>> row = read_key(old_keys_, before_, value_.schema, version);

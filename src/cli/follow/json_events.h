@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/follow/connect_schema.h"
+#include "cli/follow/row_memory.h"
 #include "ingest/formats/json_rows.h"
 #include "partition/change_batch.h"
 
@@ -33,6 +34,8 @@ class JsonEvents {
   // After an error, makes the changes those that hold all the same: a row has left its old key, which no later message
   // will name. With `removes_row`, the row that could not be read goes too, if its key can be read.
   void salvage(bool removes_row);
+  // For an envelope that says where it lies in the log of PostgreSQL.
+  std::optional<LoggedEvent> logged_event();
   // Whether the message's key is the primary key of each change.
   bool is_keyed_by_its_row();
 
@@ -57,8 +60,10 @@ class JsonEvents {
   const Column* missing_from(const Object& object) const;
   const Column* missing_from_key();
   Result<bool> is_envelope() const;
+  void leave_out_twins(Object& object);
   Result<> interpret(std::span<JsonField> fields, ConnectSchema& described) const;
   Result<> read_tombstone();
+  bool has_column_for_marks() const;
   Result<> read_plain();
   Result<> read_envelope(std::string_view operation);
   Result<> read_before(const JsonField& before, bool is_delete);
@@ -75,6 +80,7 @@ class JsonEvents {
   const bool full_identity_;
   const bool numbered_;
   const ColumnNames names_;
+  const Schema first_schema_;  // With the names that the columns had when the feed began.
   JsonRows rows_;
   JsonRows old_keys_;
   JsonRows new_keys_;
@@ -85,6 +91,7 @@ class JsonEvents {
   Object value_;
   Object before_;
   Object after_;
+  Object source_;
   const Object* row_ = nullptr;  // The one of these with the new row.
   std::vector<Change> changes_;
 };

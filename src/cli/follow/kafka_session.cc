@@ -32,7 +32,9 @@ Result<TopicNote> TopicNote::of(const FeedState& state) {
                    .deleted = stored->deleted,
                    .history = stored->history,
                    .compaction = stored->compaction,
-                   .has_only_this_topic = stored->has_only_this_topic};
+                   .has_only_this_topic = stored->has_only_this_topic,
+                   .left_out = stored->left_out,
+                   .gap_us = stored->gap_us};
 }
 
 Result<> Topic::forgive(const Error& loss, const FeedState& state, std::string_view place) {
@@ -55,9 +57,13 @@ TopicSession::TopicSession(Follower& follower, TopicNote note, KafkaConsumer& co
       events_(sink_.schema(), options, follower.options().full_identity, note_.envelopes),
       next_whole_proof_(Clock::now() + kWholeProofInterval) {
   sink_.before_sending([this] { return prove_and_note(); });
+  sink_.after_sending([this](const ChangesOutcome& outcome) {
+    return face({*outcome.counts.ties, *outcome.tied, gap_us_ != 0 && outcome.counts.stale > 0});
+  });
 }
 
 Result<std::optional<FeedState>> TopicSession::run(Until until) {
+  TH_TRY(face(*std::exchange(note_.left_out, {})));
   TH_TRY(sink_.finish(read(until)));
   if (!is_truncated_) return std::nullopt;
   FeedState emptied = follower_.state();
@@ -66,7 +72,16 @@ Result<std::optional<FeedState>> TopicSession::run(Until until) {
 }
 
 Result<> TopicSession::read(Until until) {
-  for (const FeedPosition position : sink_.state().positions) TH_TRY(consumer_.start_next(position.major));
+  std::vector<std::uint64_t> starts(resumed_.size());
+  std::ranges::transform(resumed_, starts.begin(), &FeedPosition::major);
+  if (watches_lanes() && sink_.state().changes > 0) {
+    const std::vector<std::uint64_t> firsts = TH_TRY(topic_.watcher->offsets(KafkaConsumer::Edge::first));
+    TH_TRY(check_partitions(firsts.size()));
+    std::ranges::transform(starts, firsts, starts.begin(), std::ranges::min);
+    for (std::uint32_t lane = 0; lane < starts.size(); ++lane)
+      if (starts[lane] < resumed_[lane].major) recalling_.insert(lane);
+  }
+  for (const std::uint64_t start : starts) TH_TRY(consumer_.start_next(start));
   for (bool idle = false; !is_stopping() && (until == Until::stopped || sink_.state().copying);) {
     const auto message = TH_TRY(consumer_.receive(idle ? kIdleWait : 0us));
     idle = !message;
@@ -81,9 +96,14 @@ Result<> TopicSession::read(Until until) {
 Result<> TopicSession::pass(const Message& message) {
   const std::uint32_t lane = message.partition;
   const FeedState& state = sink_.state();
+  if (message.offset + (message.is_end ? 0 : 1) >= resumed_.at(lane).major) recalling_.erase(lane);
+  if (message.offset < resumed_.at(lane).major) return message.is_end ? Result<>() : recall(message);
   if (const Gap gap{lane, state.positions.at(lane).major, message.offset}; gap.first < gap.end) {
     const std::optional<Compaction> compaction = TH_TRY(topic_.compaction.ask());
-    const Result<> whole = check_gap(gap, compaction, Duration(wall_time_us() - state.current_us), state.copying);
+    const Duration lag(wall_time_us() - state.current_us);
+    const Result<> whole = check_gap(gap, compaction, lag, state.copying);
+    if (order_ == Order::versions && !state.copying && compaction && lag >= Duration(compaction->spares_all_us))
+      gap_us_ = wall_time_us();
     if (!whole) TH_TRY(topic_.forgive(whole.error(), state));
     if (compaction) note_.deleted.erase(lane);  // A tombstone that comes now may be that of a later delete.
     sink_.reach(lane, {gap.end, 0});
@@ -96,19 +116,23 @@ Result<> TopicSession::pass(const Message& message) {
   return {};
 }
 
+Circumstances TopicSession::circumstances_of(const Message& message) const {
+  const std::uint32_t lane = message.partition;
+  const auto deleted = note_.deleted.find(lane);
+  return {.order = order_,
+          .lanes = resumed_.size(),
+          .is_compacted = topic_.compaction.known().has_value(),
+          .has_only_this_topic = *note_.has_only_this_topic,
+          .follows_its_delete = deleted != note_.deleted.end() && deleted->second == mark_of(message.key),
+          .opens_its_partition = unopened_.at(lane)};
+}
+
 Result<> TopicSession::take(const Message& message) {
   using enum Meaning::Step;
   const std::uint32_t lane = message.partition;
   const FeedPosition position{message.offset, 1};
-  const auto deleted = note_.deleted.find(lane);
-  const Circumstances given{
-      .order = order_,
-      .lanes = sink_.state().positions.size(),
-      .is_compacted = topic_.compaction.known().has_value(),
-      .has_only_this_topic = *note_.has_only_this_topic,
-      .follows_its_delete = deleted != note_.deleted.end() && deleted->second == mark_of(message.key),
-      .opens_its_partition = unopened_.at(lane)};
-  const Result<Meaning> meaning = meaning_of(events_, sink_.schema(), given, message.key, message.value);
+  const Result<Meaning> meaning =
+      meaning_of(events_, sink_.schema(), circumstances_of(message), message.key, message.value);
   if (!meaning) return at(spell_offset(lane, position), meaning.error());
   auto [step, changes, fault] = *meaning;
   is_truncated_ = step == empty_the_table;
@@ -119,12 +143,77 @@ Result<> TopicSession::take(const Message& message) {
   if (step == stop) TH_TRY(topic_.forgive(fault, sink_.state(), spell_offset(lane, position)));
   if (step == reject_and_store)
     TH_TRY(sink_.reject(lane, position, std::move(fault), std::string(message.value.value_or(message.key))));
-  TH_TRY(add(message, changes));
+  TH_TRY(check_lanes(message, changes));
+  if (step != store || !message.value || !is_replayed(changes)) TH_TRY(add(message, changes));
   note_.envelopes = events_.has_seen_envelopes();
   note_.deleted.erase(lane);
   if (step == store && message.value && !changes.empty() && changes.back().kind == RowChange::Kind::erase)
     note_.deleted[lane] = mark_of(message.key);
   return {};
+}
+
+std::uint64_t TopicSession::hash_of_key(std::span<const Value> row) const {
+  std::size_t hash = 0;
+  for (const ColumnId id : sink_.schema().primary_key) hash = absl::HashOf(hash, row[position_of(sink_.schema(), id)]);
+  return hash;
+}
+
+// Later on, a row may well go on in another partition, as its earlier changes have all been read.
+bool TopicSession::watches_lanes() { return order_ == Order::offsets && resumed_.size() > 1 && sink_.state().copying; }
+
+Result<> TopicSession::recall(const Message& message) {
+  const Result<Meaning> meaning =
+      meaning_of(events_, sink_.schema(), circumstances_of(message), message.key, message.value);
+  return meaning ? check_lanes(message, meaning->changes) : Result<>();
+}
+
+Result<> TopicSession::check_lanes(const Message& message, std::span<const JsonEvents::Change> changes) {
+  for (const JsonEvents::Change& change : watches_lanes() ? changes : decltype(changes)()) {
+    if (!lanes_.note(hash_of_key(change.row), message.partition)) continue;
+    TH_TRY(topic_.forgive({Code::conflict, kChangesLost,
+                           "its row also has changes in another partition, as after the topic has gained some, and "
+                           "those have no order. Give the table a version_by, or make the topic again from a snapshot"},
+                          sink_.state(), spell_offset(message.partition, {message.offset})));
+  }
+  return {};
+}
+
+// A move is never passed over, since only one of its two rows may have gone on.
+bool TopicSession::is_replayed(std::span<const JsonEvents::Change> changes) {
+  const std::optional<LoggedEvent> event = order_ == Order::offsets ? events_.logged_event() : std::nullopt;
+  if (!event || changes.empty()) return false;
+  if (changes.size() == 1) return replays_.is_overtaken(hash_of_key(changes.front().row), *event);
+  for (const JsonEvents::Change& change : changes) replays_.note(hash_of_key(change.row), *event);
+  return false;
+}
+
+Result<> TopicSession::face(const TopicNote::LeftOut& left_out) {
+  std::vector<BadRecord> ties;
+  for (const RowChange& change : left_out.tied) {
+    ties.push_back({spell_offset(change.lane, change.position),
+                    {Code::bad_request, "tie",
+                     "it has the version that is stored for its key, but other values. Each change needs a greater "
+                     "version"}});
+  }
+  if (!ties.empty() && left_out.ties > ties.size())
+    ties.back().cause.detail += fmt::format(". So it is with {} more of its batch", left_out.ties - ties.size());
+  Result<> faced;
+  if (left_out.is_stale_after_gap) {
+    faced = topic_.forgive({Code::conflict, kChangesLost,
+                            "a change is no newer than its stored row, and follows missing offsets, where compaction "
+                            "may have dropped that row's delete. Keep the topic's min.compaction.lag.ms above any lag, "
+                            "and follow it into an empty table"},
+                           sink_.state());
+  }
+  if (faced) faced = follower_.reject(ties);
+  sink_.state().rejected += left_out.ties;
+  if (faced) return {};
+  FeedState state = follower_.state();
+  TopicNote note = TH_TRY(TopicNote::of(state));
+  note.left_out.set(follower_.table().level(), left_out);
+  state.note = encode(note);
+  TH_TRY(follower_.save(std::move(state)));
+  return faced;
 }
 
 Result<> TopicSession::add(const Message& message, std::span<JsonEvents::Change> changes) {
@@ -148,8 +237,7 @@ Result<> TopicSession::add(const Message& message, std::span<JsonEvents::Change>
 // A tombstone must find the table as the changes before it leave it, also when it is read again after a crash. So the
 // position is saved between a tombstone and a change of its key, whichever is the first.
 Result<> TopicSession::touch(std::span<const Value> key, bool by_tombstone) {
-  std::size_t hash = 0;
-  for (const ColumnId id : sink_.schema().primary_key) hash = absl::HashOf(hash, key[position_of(sink_.schema(), id)]);
+  const std::uint64_t hash = hash_of_key(key);
   const auto [entry, is_new] = touched_.try_emplace(hash, by_tombstone);
   if (entry->second == by_tombstone && touched_.size() < kMostTouchedKeys) return {};
   touched_ = {{hash, by_tombstone}};
@@ -184,6 +272,8 @@ Result<> TopicSession::prove_and_note() {
   follower_.set_note(encode(ahead));
   topic_.compaction.look();
   note_.compaction.set(level, topic_.forgives(sink_.state()) ? std::nullopt : topic_.compaction.known());
+  if (before.current_us > gap_us_) gap_us_ = 0;
+  note_.gap_us.set(level, gap_us_);
   note_.history.set(level, history_.state(sink_.state().positions));
   sink_.state().note = encode(note_);
   return {};
@@ -211,7 +301,8 @@ Result<> TopicSession::watch() {
     });
   }
   const auto is_reached = [](std::uint64_t end, FeedPosition position) { return end <= position.major; };
-  for (; !sightings_.empty() && std::ranges::equal(sightings_.front().ends, sink_.state().positions, is_reached);
+  for (; recalling_.empty() && !sightings_.empty() &&
+         std::ranges::equal(sightings_.front().ends, sink_.state().positions, is_reached);
        sightings_.pop_front()) {
     sink_.state().current_us = sightings_.front().time_us;
     sink_.state().copying = false;

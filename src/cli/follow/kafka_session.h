@@ -32,6 +32,15 @@ struct TopicNote {
     bool operator==(const UnusedRejects&) const = default;
   };
 
+  // Changes that the partitions have left out. They do not say so twice, so a stop for them is kept here.
+  struct LeftOut {
+    std::uint64_t ties = 0;
+    std::vector<RowChange> tied;  // Some of those.
+    bool is_stale_after_gap = false;
+
+    bool operator==(const LeftOut&) const = default;
+  };
+
   std::string cluster;
   bool envelopes = false;
   std::map<std::uint32_t, std::uint32_t> deleted;  // By lane, a hash of the last message's key if that was a delete.
@@ -43,6 +52,8 @@ struct TopicNote {
   Since<2, std::optional<Compaction>> compaction;
   Since<2, bool> unused_start;
   Since<3, bool> has_only_this_topic;  // See Circumstances.
+  Since<4, LeftOut> left_out;
+  Since<4, std::int64_t> gap_us;  // See TopicSession.
 
   // Without the unused fields.
   static Result<TopicNote> of(const FeedState& state);
@@ -87,6 +98,13 @@ class TopicSession {
   Result<> read(Until until);
   Result<> pass(const Message& message);
   Result<> take(const Message& message);
+  Circumstances circumstances_of(const Message& message) const;
+  std::uint64_t hash_of_key(std::span<const Value> row) const;
+  bool watches_lanes();
+  Result<> recall(const Message& message);
+  Result<> check_lanes(const Message& message, std::span<const JsonEvents::Change> changes);
+  bool is_replayed(std::span<const JsonEvents::Change> changes);
+  Result<> face(const TopicNote::LeftOut& left_out);
   Result<> add(const Message& message, std::span<JsonEvents::Change> changes);
   Result<bool> is_absent(std::span<const Value> key);
   Result<> touch(std::span<const Value> key, bool by_tombstone);
@@ -109,6 +127,14 @@ class TopicSession {
   absl::flat_hash_map<std::size_t, bool> touched_;  // See touch().
   // Of a feed that had stored nothing when the session began, the lanes that have yet to give a message.
   std::vector<bool> unopened_ = std::vector<bool>(sink_.state().positions.size(), sink_.state().changes == 0);
+  // A first reading that goes on reads the messages before these again, for `lanes_` alone.
+  const std::vector<FeedPosition> resumed_ = sink_.state().positions;
+  std::set<std::uint32_t> recalling_;  // The lanes that are still at that.
+  RowLanes lanes_;
+  Replays replays_;
+  // Compaction may have taken a delete from a gap then, so a stale row may be a new one. It is zero once all messages
+  // of that time are stored.
+  std::int64_t gap_us_ = *note_.gap_us;
   bool is_truncated_ = false;
   Clock::time_point next_whole_proof_;
   Clock::time_point next_look_;

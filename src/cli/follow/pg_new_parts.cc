@@ -14,8 +14,10 @@ constexpr std::size_t kKeysAtOnce = 200;
 Result<PgNewParts> PgNewParts::count(PgConnection& copying, const std::string& url, const PgLook& look,
                                      const std::vector<PgLook::Column>& key, std::span<const PgLook::Part> parts) {
   PgNewParts found(TH_TRY(PgConnection::open(url, PgConnection::Use::only_sql)), url, {look.table, key});
-  for (const PgLook::Part& part : parts)
+  for (const PgLook::Part& part : parts) {
     if (part.file != 0) found.copied_rows_[part.id] = 0;
+    if (part.file != 0 && part.file != part.id) found.copied_keys_[part.id] = {};
+  }
   std::vector<std::string> names(key.size());
   std::ranges::transform(key, names.begin(), &PgLook::Column::quoted);
   const std::string ids = fmt::format("ANY('{{{}}}')", fmt::join(std::views::keys(found.copied_rows_), ","));
@@ -37,9 +39,13 @@ Result<> PgNewParts::read_copy(PgConnection& copying, const std::string& select,
   std::string line;
   for (pg::Tuple tuple; const std::optional<std::string_view> next = TH_TRY(copying.next_line());) {
     pg::parse_copy_line(line = *next, tuple);
-    ++copied_rows_[parse_id(std::string(tuple.at(0).text))];
-    copied_.add(1, hash_key(tuple, positions));
+    const std::uint32_t part = parse_id(std::string(tuple.at(0).text));
+    const std::uint64_t key = hash_key(tuple, positions);
+    ++copied_rows_[part];
+    copied_.add(1, key);
+    if (const auto keys = copied_keys_.find(part); keys != copied_keys_.end()) keys->second.push_back(key);
   }
+  for (auto& [part, keys] : copied_keys_) std::ranges::sort(keys);
   std::ignore = TH_TRY(copying.run("{}", PgEncoding::kConverted));
   return {};
 }
@@ -61,7 +67,10 @@ Result<> PgNewParts::take(const pg::Message& message) {
 
 std::int64_t PgNewParts::lacked_rows() const {
   std::map<std::uint32_t, std::int64_t> spare = copied_rows_;
-  return std::ranges::count_if(std::views::values(put_), [&](std::uint32_t part) { return --spare[part] < 0; });
+  return std::ranges::count_if(put_, [&](const auto& put) {
+    const auto keys = copied_keys_.find(put.second);
+    return keys != copied_keys_.end() ? !std::ranges::binary_search(keys->second, put.first) : --spare[put.second] < 0;
+  });
 }
 
 Result<> PgNewParts::add(const PgKeyChanges::Step& step) {

@@ -46,6 +46,8 @@ class PgNewParts {
   std::string part_of_;  // An expression on those: the id of a new partition, or zero.
   std::map<std::uint32_t, std::int64_t> copied_rows_;  // By partition.
   PgKeySum copied_;
+  // Sorted, for each that has been truncated or written anew. Other rows may have made up for the number of its own.
+  std::map<std::uint32_t, std::vector<std::uint64_t>> copied_keys_;
 
   bool have_changed_ = false;  // Until then, rows within their bounds may have been in a default partition.
   std::vector<Unasked> unasked_;

@@ -2,13 +2,38 @@
 
 #include <absl/strings/str_replace.h>
 
+#include "base/hash.h"
 #include "cli/follow/pg_encoding.h"
+#include "cli/follow/pg_sources.h"
+#include "cli/printing.h"
 
 namespace th::follow {
+namespace {
+
+// A restored cluster has its original's feed, and must not take the slot from under that. So each connection also bears
+// its cluster's mark, and only the cluster that has begun the feed ends those of another.
+Result<> check_no_other_cluster(Follower& follower, PgConnection& connection, std::uint64_t feed) {
+  const std::uint64_t kind = checksum(slot_prefix_of(feed)) & INT32_MAX;
+  const std::uint64_t own = *follower.options().client.cluster & INT32_MAX;
+  const auto others = TH_TRY(connection.run(
+      "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = {} AND objid <> {} AND objsubid = 2", kind,
+      own));
+  if (others.empty() || feed == new_feed_id(follower)) {
+    std::ignore = TH_TRY(connection.run("SELECT pg_advisory_lock_shared({}, {})", kind, own));
+    return {};
+  }
+  return fail(Code::conflict, "other_cluster",
+              "another cluster follows {0} with the same slot, as after a restore. To take its place, stop its "
+              "follower first. To follow beside it, run `tallyhost source forget {1} {2}`, and give --copy-again once",
+              printable(follower.name()), follower.table().name(), load::shell_word(follower.name()));
+}
+
+}  // namespace
 
 // The shared lock only marks the connection. Those that bear the mark or hold a slot are listed before the fence, so a
 // follower that was paused ends no connection of its successor.
 Result<PgSlots> PgSlots::claim(Follower& follower, PgConnection& connection, std::uint64_t feed) {
+  TH_TRY(check_no_other_cluster(follower, connection, feed));
   PgSlots slots(connection, slot_prefix_of(feed));
   const std::uint64_t high = feed >> 33U;
   const std::uint64_t low = feed & INT32_MAX;

@@ -65,7 +65,10 @@ Result<std::vector<Source>> find_unrecorded(const Options& options, PgConnection
 }  // namespace
 
 Result<std::uint64_t> feed_id_of(const Follower& follower) {
-  if (!follower.state().note.empty()) return feed_id_of(follower.state(), follower.id());
+  return follower.state().note.empty() ? new_feed_id(follower) : feed_id_of(follower.state(), follower.id());
+}
+
+std::uint64_t new_feed_id(const Follower& follower) {
   const Options& options = follower.options();
   return checksum(fmt::format("{} {}", options.table, follower.name()), *options.client.cluster);
 }

@@ -15,6 +15,8 @@ Result<PgSource> find_source(const Options& options, PgConnection& connection);
 // PgFeed::id. A new feed's is given by its cluster, table and name, so it finds the slots of a record that has been
 // lost.
 Result<std::uint64_t> feed_id_of(const Follower& follower);
+// That of one which this cluster begins.
+std::uint64_t new_feed_id(const Follower& follower);
 
 // The name of the source that --end means. The table there need not exist any more.
 Result<std::string> find_source_to_end(const Options& options, PgConnection& connection);

@@ -45,7 +45,7 @@ Result<> PgStream::run() {
 // Neither a signal nor a verdict may cut a transaction of which a part is stored.
 bool PgStream::is_done() {
   if (transaction_) return is_stopping() && sink_.state().sent.empty();
-  const bool only_completes = follower_.options().end || watch_.only_completes();
+  const bool only_completes = follower_.is_finishing() || watch_.only_completes();
   return is_stopping() || (only_completes && mirror_.is_whole_at(sink_.state().positions.front().major));
 }
 

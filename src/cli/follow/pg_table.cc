@@ -6,7 +6,7 @@
 namespace th::follow {
 namespace {
 
-// PostgreSQL keeps no value that takes more within its row, unless it is told to.
+// PostgreSQL keeps no more bytes of values within a row, unless it is told to.
 constexpr int kLongestInlineBytes = 2000;
 
 template <class... Arguments>
@@ -90,13 +90,19 @@ Result<> check_identity(PgConnection& connection, const PgTable& table, const st
       table.name, fmt::to_string(fmt::join(key, ", ")), give_full_identity(blind));
 }
 
-// It reads the rows only if any column has had a TOASTed value.
-Result<> check_long_values(PgConnection& connection, const PgTable& table, const std::vector<std::string>& columns) {
+// PostgreSQL moves the longest values out of a row until the rest is short enough. This reads the rows only if it has
+// ever done so.
+Result<> check_long_values(PgConnection& connection, const PgTable& table, const PgLook& look,
+                           const std::vector<std::string>& columns) {
   const std::string narrow =
       with_tree_of(table) + " SELECT oid::regclass FROM tree JOIN pg_class ON oid = id AND relreplident <> 'f'";
   if (columns.empty() || !TH_TRY(connection.has_row("({} AND pg_relation_size(reltoastrelid) > 0) toasted", narrow)))
     return {};
-  if (!TH_TRY(connection.has_row("{} WHERE greatest(pg_column_size({})) > {}", table.name,
+  std::vector<std::string> all(look.columns.size());
+  std::ranges::transform(look.columns, all.begin(), &PgLook::Column::quoted);
+  if (!TH_TRY(connection.has_row("{} WHERE (SELECT sum(\"tallyhost size\") FROM unnest(ARRAY[pg_column_size({})]) "
+                                 "\"tallyhost size\" WHERE \"tallyhost size\" <= greatest(pg_column_size({}))) > {}",
+                                 table.name, fmt::join(all, "), pg_column_size("),
                                  fmt::join(columns, "), pg_column_size("), kLongestInlineBytes)))
     return {};
   return unfit("{} has long values, which its log lacks when an update leaves them alone. Run:{}", table.name,
@@ -141,7 +147,7 @@ Result<> PgTable::check_start(PgConnection& connection, const PgLook& look, cons
         name, list_key(schema, columns));
   }
   TH_TRY(check_identity(connection, *this, quote_columns(schema, columns, /*in_key=*/true)));
-  return check_long_values(connection, *this, quote_columns(schema, columns, /*in_key=*/false));
+  return check_long_values(connection, *this, look, quote_columns(schema, columns, /*in_key=*/false));
 }
 
 Result<> PgTable::check_publishable(PgConnection& connection) const {

@@ -71,7 +71,12 @@ TEST(PgVerdicts, OfALook) {
       {"followed column altered", [](PgLook& now) { now.columns[1].versions = "900"; }, kNeedsCopy},
       {"followed column renamed", [&](PgLook& now) { rename(now.columns[1], "x"); }, kNeedsCopy},
       {"other column takes a name here", [&](PgLook& now) { rename(now.columns[2], "later"); }, kNeedsCopy},
-      {"names swapped", [](PgLook& now) { std::swap(now.columns[1].name, now.columns[2].name); }, kNeedsCopy},
+      {"names swapped",
+       [&](PgLook& now) {
+         rename(now.columns[1], "other");
+         rename(now.columns[2], "note");
+       },
+       kNeedsCopy},
       {"unique index made again", [](PgLook& now) { now.keys = {{200, {1}}}; }, kNeedsCopy},
       {"unique index dropped", [](PgLook& now) { now.keys = {{200, {1, 3}}}; }, kNeedsCopy},
       {"publication altered", [](PgLook& now) { now.publication = "7 900"; }, kNeedsCopy},
@@ -153,6 +158,8 @@ TEST(PgVerdicts, ARenamedColumnStaysFollowed) {
   look.columns[1].name = "x";
   EXPECT_EQ(PgColumns::match(schema, look, numbers).numbers(schema), numbers);
   EXPECT_FALSE(PgColumns::match(schema, look, {}).follows(2));
+  look.columns[2].name = "note";
+  EXPECT_EQ(PgColumns::match(schema, look, numbers).numbers(schema), numbers);
 }
 
 TEST(PgVerdicts, OfAPartitionInTheLog) {

@@ -18,6 +18,17 @@ Result<bool> is_whole(const Follower& follower) {
   return !mirror || mirror->is_whole_at(follower.state().positions.at(0).major);
 }
 
+void tell_of_namesakes(const Schema& schema, const PgLook& look, const PgColumns& columns) {
+  for (std::size_t at = 0; const std::optional<PgLook::Column>& theirs : columns.theirs) {
+    const std::string& name = schema.columns[at++].name;
+    if (!theirs || theirs->name == name || std::ranges::count(look.columns, name, &PgLook::Column::name) == 0) continue;
+    fmt::print(stderr,
+               "The column {0} goes on following {1}, and not the {0} there. To match by names anew, run this command "
+               "with --end, and then with --copy-again.\n",
+               name, printable(theirs->name));
+  }
+}
+
 class Postgres {
  public:
   Postgres(Follower& follower, const ReadOptions& reading, std::uint32_t table, std::uint64_t feed, Client watcher)
@@ -149,8 +160,9 @@ class Postgres {
   Result<> stream(const PgSession& session, PgMirror& mirror, PgWatch& watch) {
     const Schema& schema = follower_.table().schema();
     PgEncoding encoding(options_.place, session.connection);
-    PgRows rows(schema, PgColumns::match(schema, watch.last(), mirror.catalog.numbers), reading_, encoding,
-                mirror.keys);
+    const PgColumns columns = PgColumns::match(schema, watch.last(), mirror.catalog.numbers);
+    tell_of_namesakes(schema, watch.last(), columns);
+    PgRows rows(schema, columns, reading_, encoding, mirror.keys);
     TH_TRY(start_replication(session.connection, mirror.slot, mirror.publication, position()));
     if (!watch.only_completes()) fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
     const auto note = [&] { return session.note_of(feed_); };
@@ -210,6 +222,18 @@ Result<> end_source(const Options& options, PgConnection& connection) {
   return follower.end();
 }
 
+// The signal has come between two sessions, and calls are refused until the transaction is whole.
+Result<> finish(Follower& follower, std::uint64_t feed) {
+  put_off_stopping();
+  follower.begin_finishing();
+  return follower.keep_trying([&]() -> Result<> {
+    const Result<> completed = complete_transactions(follower, feed);
+    if (completed || completed.error().reason == kTableAltered) return completed;
+    return fail(Code::conflict, "half_stored", "table {} keeps a part of a transaction until a follower runs again: {}",
+                follower.table().name(), completed.error().detail);
+  });
+}
+
 Result<> start(const Options& options) {
   std::optional connection = TH_TRY(PgConnection::open(options.place));
   if (options.end) return end_source(options, *connection);
@@ -223,7 +247,8 @@ Result<> start(const Options& options) {
   follower.begin_with_a_copy();
   const std::uint64_t feed = TH_TRY(feed_id_of(follower));
   Postgres postgres(follower, reading, source.table.id, feed, TH_TRY(Client::open(options.client)));
-  return follower.keep_trying([&postgres] { return postgres.run(); });
+  TH_TRY(follower.keep_trying([&postgres] { return postgres.run(); }));
+  return follower.state().sent.empty() || follower.owes_copy() ? Result<>() : finish(follower, feed);
 }
 
 Result<bool> is_mirror(const Options& options) {

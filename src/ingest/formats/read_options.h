@@ -38,6 +38,7 @@ std::string spell_place(const SourcePlace& place);
 using FolderValues = std::map<std::string, std::optional<std::string>>;
 // Of the folders in a path. Its last part is the file's name, and does not count.
 FolderValues folder_values(std::string_view path);
+inline constexpr std::string_view kNullFolder = "__HIVE_DEFAULT_PARTITION__";
 
 // Settles what a file cannot say for itself. With the defaults, whatever could mean two things is refused.
 struct ReadOptions {
@@ -58,6 +59,9 @@ struct ReadOptions {
   const Result<>* sink_verdict = nullptr;  // If the sink makes this an error, the reading ends with it.
   Backslashes backslashes = Backslashes::unknown;
   bool strip_apostrophes = false;
+  // For a topic: the version of its table when it began, or zero if that was before release 0.10.0,
+  std::uint64_t first_table_version = 0;
+  bool iso_times_were_utc = false;  // and whether an earlier release has stored its rows. See ConnectSchema.
   bool keep_near_1970 = false;
   bool keep_totals = false;
   bool keep_headers = false;

@@ -1,0 +1,122 @@
+"""A table equals its topic, or its follower says where it may not."""
+
+import ctypes
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+from broker import Broker
+from exports import table_rows
+from feeds import MOVING, stored
+from fees import rename
+from harness import TALLYHOST, Cluster
+from servers import catches_up, following, rejects_in, report_of
+from small_tables import create_with, values
+from test_debezium_events import KEY
+from test_kafka_history import broker
+from test_kafka_order import VERSIONS, Topic
+
+__all__ = ["broker"]
+
+
+def event(step: int, lsn: int, operation: str = "u") -> dict[str, Any]:
+    side = "before" if operation == "d" else "after"
+    return {"op": operation, side: {**KEY, "step": step}, "source": {"lsn": lsn}}
+
+
+def read(cluster: Cluster, broker: Broker, table: str, messages: list[Any], *flags: str) -> str:
+    url = broker.create(table)
+    for message in messages:
+        broker.topics[table][0].add(message, {"k": 1, "id": 1})
+    with following(cluster, table, url, *flags) as follower:
+        assert catches_up(cluster, table, follower), follower.said()
+    return url
+
+
+def test_a_row_in_two_partitions_stops_every_first_reading(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING, partitions=2)
+    for step, log in enumerate(topic.logs):
+        log.add({**KEY, "step": step}, KEY)
+    for _ in range(2):
+        assert "in another partition" in topic.refusal()
+    assert len(topic.read("--skip-lost")) == 1
+
+
+def test_a_replayed_event_takes_no_row_back(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    first = [event(1, 10, "c"), event(1, 20, "d"), None]
+    for message in [*first, event(2, 30, "c"), *first]:
+        topic.log.add(message, KEY)
+    assert topic.read() == [2]
+    for message in event(3, 40), event(4, 5):  # The database has been restored.
+        topic.log.add(message, KEY)
+    assert topic.read() == [4]
+
+
+def test_a_stale_row_after_a_compaction_stops_it(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, VERSIONS)
+    broker.create(topic.table, policy="compact")
+    (topic.log,) = broker.topics[topic.table]
+    topic.send(5)
+    assert topic.read() == [5]
+    topic.send(-5, None, 1)
+    topic.log.compact()
+    for _ in range(2):
+        assert "min.compaction.lag.ms" in topic.refusal()
+    assert topic.read("--skip-lost") == [5]
+
+
+def test_a_tie_is_a_bad_record(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:
+    table = create_with(cluster, version="int64", v="string")
+    cluster.create_table(table, {**cluster.retrying("GET", f"/v1/tables/{table}").ok(), "version_by": "version"})
+    url = broker.create(table)
+    for state in "pending", "settled":
+        broker.topics[table][0].add({"k": 1, "id": 1, "version": 1, "v": state})
+    for _ in range(2):
+        with following(cluster, table, url) as follower:
+            assert "offset 1 of partition 0" in follower.failure()
+    with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
+        follower.until(lambda: report_of(cluster, table).get("rejected") == 1)
+    assert [reject["position"] for reject in rejects_in(tmp_path / "rejects")] == ["offset 1 of partition 0"]
+
+
+def test_a_column_is_not_taken_for_the_mark_of_a_delete(cluster: Cluster, broker: Broker) -> None:
+    table = create_with(cluster, deleted="bool")
+    rows = [{"k": 1, "id": 2, "deleted": True, "__deleted": "false"}, {"k": 1, "id": 1, "__deleted": "true"}]
+    read(cluster, broker, table, [{"k": 1, "id": 1}, *rows])
+    assert table_rows(cluster, table) == [(1, 2, True)]
+
+
+def test_a_column_stays_bound_to_its_field(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    topic.log.add({**KEY, "_id": "x", "step": 1, "stage": 10}, KEY)
+    topic.read("--unknown-columns=ignore")
+    rename(cluster, topic.table, "step", "stage").ok()
+    topic.log.add({**KEY, "stage": 20, "step": 2}, KEY)
+    topic.read("--unknown-columns=ignore")
+    assert stored(cluster, topic.table) == [(1, 7, 2)]
+
+
+def test_iso_times_without_a_zone_are_local(cluster: Cluster, broker: Broker) -> None:
+    table = create_with(cluster, at="timestamp", day="timestamp", zoned="timestamp")
+    names = {"at": "IsoTimestamp", "zoned": "ZonedTimestamp"}
+    fields = [{"field": field, "name": f"io.debezium.time.{name}"} for field, name in names.items()]
+    row = {"k": 1, "id": 1, "at": "2026-01-15T22:00:00Z", "day": "2026-01-15Z", "zoned": "2026-01-15T22:00:00Z"}
+    read(cluster, broker, table, [{"schema": {"fields": fields}, "payload": row}], "--timezone=America/New_York")
+    hours = [values(cluster, table, column)[0][:13] for column in ("at", "day", "zoned")]
+    assert hours == ["2026-01-16T03", "2026-01-15T05", "2026-01-15T22"]
+
+
+@pytest.mark.xfail(strict=True, reason="a feed that began without a zone keeps its dates at midnight UTC")
+def test_a_later_zone_moves_dates_or_is_refused(cluster: Cluster, broker: Broker) -> None:
+    table, row = create_with(cluster, v="timestamp"), {"k": 1, "id": 1, "v": "2026-01-15"}
+    url = read(cluster, broker, table, [row])
+    with following(cluster, table, url, "--timezone=America/New_York") as follower:
+        assert not catches_up(cluster, table, follower) or values(cluster, table)[0].startswith("2026-01-15T05")
+
+
+@pytest.mark.xfail(strict=True, reason="Debian 12 has 2.0.2, which repeats the client's nonce")
+def test_the_library_can_log_in_to_kafka_4_with_scram() -> None:
+    linked = subprocess.check_output(["ldd", TALLYHOST.with_name("tallyhost-follow")], text=True).split()
+    assert ctypes.CDLL(linked[linked.index("librdkafka.so.1") + 2]).rd_kafka_version() >= 0x02060100

@@ -1,0 +1,59 @@
+"""A folder's follower stops rather than lose values to files that it no longer sees, or never saw."""
+
+from pathlib import Path
+
+import pytest
+from feeds import MOVING, NUMBERED, stored
+from folders import await_a_look, link, put, text_of
+from harness import Cluster
+from servers import following, rejects_in
+from small_tables import create, create_with
+
+
+@pytest.mark.parametrize("runs", [True, False])
+def test_a_late_file_stops_it_after_the_newer_has_gone(cluster: Cluster, tmp_path: Path, runs: bool) -> None:
+    table, newer = create(cluster, MOVING), put(tmp_path / "b.csv", text_of([(1, 1, 2)]), modified_s=2000)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+        if not runs:
+            follower.stop()
+        newer.unlink()
+        late = put(tmp_path / "a.csv", text_of([(1, 1, 1)]), modified_s=1000)
+        if not runs:
+            follower.start()
+        assert "was loaded and has gone" in follower.failure()
+        assert stored(cluster, table) == [(1, 1, 2)]
+        late.touch()
+        follower.start()
+        follower.until(lambda: stored(cluster, table) == [(1, 1, 1)])
+
+
+def test_a_log_that_its_link_has_named_unseen_stops_it(cluster: Cluster, tmp_path: Path) -> None:
+    table, folder = create(cluster, NUMBERED), tmp_path / "in"
+    folder.mkdir()
+
+    def rotate(hour: int) -> None:
+        link(folder / "live.csv", put(tmp_path / f"log-{hour}.csv", text_of([(hour, 1, 1)])))
+        put(tmp_path / f"other-{hour}.csv", "a\n1\n")
+
+    rotate(9)
+    with following(cluster, table, folder) as follower:
+        await_a_look(cluster, table, follower)
+        follower.stop()
+        rotate(10)
+        rotate(11)
+        follower.start()
+        assert "log-10.csv" in follower.failure()
+        cluster.cli("load", table, tmp_path / "log-10.csv", "--on-conflict=replace")
+        follower.start()
+        follower.until(lambda: [row[0] for row in stored(cluster, table)] == [9, 10, 11])
+
+
+def test_a_tie_is_a_bad_record(cluster: Cluster, tmp_path: Path) -> None:
+    table, folder = create_with(cluster, version="int64", v="string"), tmp_path / "in"
+    cluster.create_table(table, {**cluster.retrying("GET", f"/v1/tables/{table}").ok(), "version_by": "version"})
+    folder.mkdir()
+    put(folder / "a.csv", "k,id,version,v\n1,1,1,pending\n1,1,1,settled\n")
+    with following(cluster, table, folder, "--rejects", tmp_path / "rejects") as follower:
+        await_a_look(cluster, table, follower)
+    assert "line 3" in rejects_in(tmp_path / "rejects")[0]["cause"]
