@@ -167,7 +167,8 @@ def test_the_zone_of_a_folder_is_the_stated_one(
     cluster: Cluster, tmp_path: Path, kind: str, logged: str, flags: list[str], hour: int
 ) -> None:
     table = create_with(cluster, v="timestamp")
-    commit(tmp_path, metaData={"schemaString": json.dumps({"fields": [{"name": "v", "type": kind}]})})
+    fields = [{"name": name, "type": its} for name, its in {"k": "long", "id": "long", "v": kind}.items()]
+    commit(tmp_path, metaData={"schemaString": json.dumps({"fields": fields})})
     add(tmp_path, f"v={TIME}/a.parquet", 1, v=logged)
     cluster.cli("load", table, tmp_path, *flags)
     assert values(cluster, table) == [f"2026-01-02T{hour:02}:04:05Z"]

@@ -3,9 +3,11 @@
 //
 // Without arguments it describes the file: a line with the number of rows, then a JSON object with the type of each
 // column. With one argument for each column it writes the rows as NDJSON. The argument says what the table makes of the
-// column: unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column. One more
+// column: hidden, unread, text, float64, other, unknown, or the number of decimals of an integer or decimal column,
+// perhaps after instant: or local:. A RangeIndex counts as the last column. One more argument
 // follows: nan-is-null, nan-is-text or nan-is-nan says what becomes of a float that is not a number.
 
+#include <arrow/array/builder_primitive.h>
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
 #include <arrow/util/key_value_metadata.h>
@@ -26,6 +28,7 @@
 
 #include "jobs.h"
 #include "nested.h"
+#include "pandas_index.h"
 #include "spelling.h"
 #include "writing.h"
 
@@ -43,6 +46,7 @@ struct Column {
   Meaning meaning = Meaning::plain;
   Writer writer = Writer::other;
   std::shared_ptr<parquet::arrow::ColumnReader> nanoseconds;  // For INT96.
+  std::optional<RangeIndex> range;                            // Then the file has no values of it.
 };
 
 struct Batch {
@@ -56,20 +60,30 @@ arrow::Status write_out(std::string_view text) {
                                                                          : arrow::Status::IOError("cannot write");
 }
 
+arrow::Result<std::shared_ptr<arrow::Array>> values_of(const RangeIndex& range, const Batch& batch) {
+  arrow::Int64Builder values;
+  for (std::int64_t row = batch.first_row - 1; values.length() < batch.values->num_rows(); ++row)
+    ARROW_RETURN_NOT_OK(values.Append(static_cast<std::int64_t>(range.start + __int128_t{row} * range.step)));
+  return values.Finish();
+}
+
 arrow::Result<std::string> as_lines(const std::vector<Column>& columns, const Batch& batch) {
   struct Field {
     std::string label;
+    const Column* column = nullptr;
     std::shared_ptr<arrow::Array> values;
     Speller speller;
   };
   std::vector<Field> fields;
   for (int read = 0; const Column& column : columns) {
-    const std::size_t at = fields.size();
-    Field& field = fields.emplace_back(at == 0 ? "{" : ",");
+    const std::size_t at = &column - columns.data();
+    if (column.target.kind == Target::Kind::hidden) continue;
+    Field& field = fields.emplace_back(fields.empty() ? "" : ",", &column);
     append_json_string(field.label, column.name);
     field.label += ':';
-    if (column.target.kind == Target::Kind::unread) continue;
-    ARROW_ASSIGN_OR_RAISE(field.values, unwrapped(batch.values->column(read++)));
+    if (!column.target.is_read()) continue;
+    ARROW_ASSIGN_OR_RAISE(field.values,
+                          column.range ? values_of(*column.range, batch) : unwrapped(batch.values->column(read++)));
     const auto speller =
         make_speller(field.values, column.target, column.meaning, column.writer, batch.nanoseconds[at]);
     if (!speller.ok()) return arrow::Status::Invalid("column ", column.name, ": ", speller.status().message());
@@ -77,13 +91,13 @@ arrow::Result<std::string> as_lines(const std::vector<Column>& columns, const Ba
   }
   std::string out;
   for (std::int64_t row = 0; row < batch.values->num_rows(); ++row) {
-    for (std::size_t at = 0; at < fields.size(); ++at) {
-      const Field& field = fields[at];
+    out += '{';
+    for (const Field& field : fields) {
       out += field.label;
       if (!field.values || field.values->IsNull(row)) {
         out += field.values ? "null" : "{}";
       } else if (const char* fault = field.speller(out, row)) {
-        return arrow::Status::Invalid("row ", batch.first_row + row, ", column ", columns[at].name, ": ", fault);
+        return arrow::Status::Invalid("row ", batch.first_row + row, ", column ", field.column->name, ": ", fault);
       }
     }
     out += "}\n";
@@ -166,14 +180,23 @@ arrow::Status describe(FileReader& reader) {
     append_json_string(out, column.field->name());
     append_json_string(out += ':', declared_type(*column.field->type()));
   }
+  if (const std::optional<RangeIndex> range = RangeIndex::of(*reader.parquet_reader()->metadata())) {
+    if (!out.ends_with('{')) out += ',';
+    append_json_string(out, range->name);
+    append_json_string(out += ':', declared_type(*arrow::int64()));
+  }
   return write_out(out + "}");
 }
 
-Target parse_target(const std::string& word) {
+Target parse_target(const std::string& argument) {
   using enum Target::Kind;
-  const std::map<std::string, Target::Kind> kinds{
-      {"unread", unread}, {"text", text}, {"float64", float64}, {"other", other}, {"unknown", unknown}};
-  return kinds.contains(word) ? Target{kinds.at(word)} : Target{scaled, std::stoi(word)};
+  using enum Target::Clock;
+  const std::string word = argument.substr(argument.find(':') + 1);
+  const std::map<std::string, Target::Kind> kinds{{"hidden", hidden},   {"unread", unread}, {"text", text},
+                                                  {"float64", float64}, {"other", other},   {"unknown", unknown}};
+  Target target = kinds.contains(word) ? Target{kinds.at(word)} : Target{scaled, std::stoi(word)};
+  target.clock = argument.starts_with("instant:") ? instant : argument.starts_with("local:") ? local : as_marked;
+  return target;
 }
 
 Meaning meaning_of(const parquet::LogicalType& type) {
@@ -206,13 +229,16 @@ arrow::Status run(std::span<char*> targets) {
   if (std::string_view(targets[0]) == "nested") return write_nested(*reader, targets.subspan(1));
   std::unique_ptr<FileReader> finer;
   const parquet::arrow::SchemaManifest& manifest = reader->manifest();
-  if (targets.size() != manifest.schema_fields.size() + 1) return arrow::Status::IOError("its columns have changed");
+  const std::optional<RangeIndex> range = RangeIndex::of(*reader->parquet_reader()->metadata());
+  if (targets.size() != manifest.schema_fields.size() + (range ? 2 : 1))
+    return arrow::Status::IOError("its columns have changed");
   std::vector<Column> columns;
   std::vector<int> leaves;
   for (const parquet::arrow::SchemaField& field : manifest.schema_fields) {
     const std::size_t at = columns.size();
-    Column& column = columns.emplace_back(field.field->name(), field.is_leaf() ? parse_target(targets[at]) : Target{});
-    if (column.target.kind == Target::Kind::unread) continue;
+    Column& column = columns.emplace_back(field.field->name(), parse_target(targets[at]));
+    if (!field.is_leaf() && column.target.is_read()) column.target = {};
+    if (!column.target.is_read()) continue;
     const parquet::ColumnDescriptor& stored = *manifest.descr->Column(leaves.emplace_back(field.column_index));
     column.meaning = meaning_of(*stored.logical_type());
     column.target.nan_is_null = std::string_view(targets.back()) == "nan-is-null";
@@ -227,6 +253,9 @@ arrow::Status run(std::span<char*> targets) {
     ARROW_RETURN_NOT_OK(finer->GetColumn(static_cast<int>(at), &nanoseconds));
     column.nanoseconds = std::move(nanoseconds);
   }
+  // A table that lacks the index needs no option to leave it out.
+  if (const Target target = range ? parse_target(targets[columns.size()]) : Target{}; range && target.is_read())
+    columns.push_back({.name = range->name, .target = target, .range = range});
   return write_rows(*reader, columns, leaves);
 }
 

@@ -41,6 +41,8 @@ arrow::Status append_json(std::string& out, const arrow::Array& values, std::int
     append_json_string(out, large_texts->GetView(row));
   } else if (const auto* views = dynamic_cast<const arrow::BinaryViewArray*>(&values)) {
     append_json_string(out, views->GetView(row));
+  } else if (const auto* numbers = dynamic_cast<const arrow::Int32Array*>(&values)) {
+    out += std::to_string(numbers->Value(row));
   } else if (const auto* lists = dynamic_cast<const arrow::ListArray*>(&values)) {
     return append_items(out, *lists, row);
   } else if (const auto* large_lists = dynamic_cast<const arrow::LargeListArray*>(&values)) {

@@ -166,17 +166,19 @@ arrow::Result<Speller> spell_bytes(const arrow::Array& values, Target target, Me
 }
 
 // Dates and times, in the one order of ISO 8601.
-arrow::Result<Speller> spell_times(std::shared_ptr<arrow::Array> values, Writer writer,
+arrow::Result<Speller> spell_times(std::shared_ptr<arrow::Array> values, Target::Clock clock, Writer writer,
                                    const std::shared_ptr<arrow::Array>& nanoseconds) {
   // An instant is stored in UTC, whatever zone it is labelled with, and Arrow spells zoned times very slowly.
   const auto* time = dynamic_cast<const arrow::TimestampType*>(values->type().get());
-  const bool instant = time != nullptr && (!time->timezone().empty() || (nanoseconds && writer != Writer::other));
+  const bool is_marked = time != nullptr && (!time->timezone().empty() || (nanoseconds && writer != Writer::other));
+  const bool instant =
+      clock == Target::Clock::as_marked ? is_marked : time != nullptr && clock == Target::Clock::instant;
   // Before 1900, that calendar also has other offsets for the zones.
   const bool has_day = time != nullptr || arrow::is_date(values->type_id());
   const std::string_view first_day = writer != Writer::old_spark || !has_day ? ""
                                      : time != nullptr                       ? "1900-01-01"
                                                                              : "1582-10-15";
-  if (instant) {
+  if (is_marked) {
     ARROW_ASSIGN_OR_RAISE(values, values->View(arrow::timestamp(time->unit())));
   }
   ARROW_ASSIGN_OR_RAISE(const auto texts, cast<arrow::StringArray>(*values, arrow::utf8()));
@@ -241,7 +243,8 @@ arrow::Result<Speller> make_speller(const std::shared_ptr<arrow::Array>& values,
       return append_number(out, flags->Value(row) ? "true" : "false", target);
     };
   }
-  return arrow::is_temporal(type) ? spell_times(values, writer, nanoseconds) : spell_bytes(*values, target, meaning);
+  return arrow::is_temporal(type) ? spell_times(values, target.clock, writer, nanoseconds)
+                                  : spell_bytes(*values, target, meaning);
 }
 
 std::string declared_type(const arrow::DataType& type) {

@@ -13,16 +13,23 @@ namespace th::parquet_text {
 struct Target {
   enum class Kind : std::uint8_t {
     unread,  // The column is left on the disk, and {} stands for each value.
+    hidden,  // The same, and the rows lack it.
     text,
     float64,
     scaled,   // An integer or a decimal.
     other,    // A timestamp or a boolean.
     unknown,  // There is no table yet, and {} stands for a value that none could hold.
   };
+  // What its timestamps are, if another than the file says so.
+  enum class Clock : std::uint8_t { as_marked, instant, local };
+
+  bool is_read() const { return kind != Kind::unread && kind != Kind::hidden; }
+
   Kind kind = Kind::unread;
   int scale = 0;
   bool nan_is_null = false;
   bool nan_is_text = false;  // In a string column. With neither, it is refused there.
+  Clock clock = Clock::as_marked;
 };
 
 // What Parquet says of a column and Arrow's type does not.

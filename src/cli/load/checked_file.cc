@@ -33,6 +33,11 @@ std::vector<std::uint64_t> hashes_by_columns(const Schema& schema, const ReadRow
   return hashes;
 }
 
+bool looks_guarded(const Value& value) {
+  const auto* const text = std::get_if<std::string_view>(&value);
+  return text != nullptr && text->size() > 1 && text->front() == '\'' && std::string_view("=+-@").contains((*text)[1]);
+}
+
 }  // namespace
 
 std::unexpected<Error> CheckedFile::changed() {
@@ -140,8 +145,11 @@ CheckedFile::Surveyed CheckedFile::survey_piece(Piece piece, std::size_t columns
   options.skipped_lines = piece.skipped_lines;
   Surveyed surveyed{.checksum = checksum(piece.body)};
   std::optional<RowHasher> hasher(std::in_place, *schema_, columns);
+  const bool doubts_apostrophes = format_ == Format::csv && !query_.contains("apostrophes");
   RowSink hash = [&](const ReadRow& row) {
     if (hasher->run().rows < most_rows) hasher->add(row);
+    if (doubts_apostrophes && surveyed.guarded_line == 0 && std::ranges::any_of(row.as_read, looks_guarded))
+      surveyed.guarded_line = row.line;
     if (surveyed.first_row.empty()) surveyed.first_row = hashes_by_columns(*schema_, row);
   };
   surveyed.survey = survey_rows(*schema_, format_, options, piece.body, hash);
@@ -165,6 +173,12 @@ Result<std::vector<BadRow>> CheckedFile::sift(Piece& piece) const {
 
 Result<> CheckedFile::add(Surveyed piece, std::uint64_t likely_rows) {
   const Survey survey = TH_TRY(std::move(piece.survey));
+  if (piece.guarded_line != 0) {
+    return fail(Code::bad_request, "ambiguous",
+                "line {}: an export puts such an apostrophe before a text that looks like a formula; set "
+                "apostrophes=strip to take it away, or apostrophes=keep",
+                piece.guarded_line);
+  }
   for (BadRow& row : piece.bad_rows) {
     row.rows_before += run_.rows;
     bad_rows_.push_back(std::move(row));

@@ -140,6 +140,7 @@ class CheckedFile {
     std::vector<std::uint64_t> first_row;
     RowRun run;
     std::vector<BadRow> bad_rows;
+    std::uint64_t guarded_line = 0;  // The first with a text such as '+1, if no option says what that means.
   };
 
   CheckedFile(const Schema& schema, Reading reading, std::shared_ptr<const Snapshot> snapshot)

@@ -1,5 +1,6 @@
 #include "cli/load/delta_log.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
@@ -48,7 +49,7 @@ std::map<std::string, std::string> column_types(const json& schema_text) {
   for (const json& field : member(schema, "/fields")) {
     const json name = member(field, "/name");
     const json type = member(field, "/type");
-    if (name.is_string() && type.is_string()) types[name] = type;
+    if (name.is_string()) types[absl::AsciiStrToLower(name.get<std::string>())] = type.is_string() ? type : "";
   }
   return types;
 }
@@ -77,9 +78,10 @@ bool lies_outside(const std::string& name) {
 Result<Bytes> read_actions(const std::string& path) {
   const Descriptor file = path.ends_with(".parquet") ? TH_TRY(open_path(path)) : Descriptor();
   const std::unique_ptr<Stream> text =
-      file ? TH_TRY(convert_nested(file.get(), {"add.path", "add.partitionValues", "add.deletionVector.storageType",
-                                                "sidecar.path", "metaData.id", "metaData.configuration",
-                                                "metaData.schemaString", "protocol.readerFeatures"}))
+      file ? TH_TRY(convert_nested(file.get(),
+                                   {"add.path", "add.partitionValues", "add.deletionVector.storageType", "sidecar.path",
+                                    "metaData.id", "metaData.configuration", "metaData.schemaString",
+                                    "protocol.minReaderVersion", "protocol.readerFeatures"}))
            : TH_TRY(open_input(path, nullptr)).text;
   Bytes lines;
   for (;;) {
@@ -116,7 +118,7 @@ class Replay {
         if (const auto sidecar = path_in(action, "sidecar"); sidecar && at < listed)
           parts.push_back("_sidecars/" + sidecar->substr(sidecar->rfind('/') + 1));
         if (member(action, "/metaData").is_object()) metadata_ = action["metaData"];
-        if (member(action, "/protocol").is_object()) features_ = member(action, "/protocol/readerFeatures");
+        if (member(action, "/protocol").is_object()) protocol_ = action["protocol"];
         if (const auto name = path_in(action, "remove"); name && !added.contains(*name)) remove(*name);
         if (const auto name = path_in(action, "add")) add(*added.insert(*name).first, action);
       };
@@ -154,7 +156,9 @@ class Replay {
       return "maps its column names, which cannot be read;";
     if (!with_vectors_.empty())
       return "has deletion vectors, which cannot be read; run REORG TABLE with APPLY (PURGE) on it, or";
-    for (const json& feature : features_) {
+    if (const json version = member(protocol_, "/minReaderVersion"); version.is_number() && version > 3)
+      return fmt::format("needs a reader of version {}, which this is not;", version.dump());
+    for (const json& feature : member(protocol_, "/readerFeatures")) {
       if (!feature.is_string() || !contains(kHarmlessFeatures, feature.get<std::string>()))
         return fmt::format("has the feature {}, which cannot be read;", feature.dump());
     }
@@ -166,7 +170,7 @@ class Replay {
   DeltaFiles files_;
   std::set<std::string> with_vectors_;
   json metadata_;
-  json features_;
+  json protocol_;
 };
 
 // The files to read, by version. A checkpoint is V.checkpoint.parquet, V.checkpoint.UUID.json or .parquet, or all of

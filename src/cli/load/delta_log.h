@@ -23,7 +23,7 @@ struct DeltaSnapshot {
   std::string table_id;
   std::uint64_t version = 0;
   DeltaFiles files;
-  std::map<std::string, std::string> column_types;  // Those that are not nested.
+  std::map<std::string, std::string> column_types;  // By their names in lower case. Empty for a nested one.
 };
 
 // What one commit did to the table's rows.

@@ -54,6 +54,7 @@ Result<DeltaFiles> read_commits(const DeltaSnapshot& snapshot, const DeltaPositi
   for (std::uint64_t version = snapshot.version; version > held.base.value_or(held.version); --version) {
     std::optional<DeltaCommit> commit = TH_TRY(DeltaCommit::read(snapshot.root, version));
     facts.only_appended = facts.only_appended && commit && !commit->deletes;
+    facts.lacks_commits = !commit;
     if (!commit) break;
     facts.was_restored = facts.was_restored || commit->restores;
     if (facts.only_appended) appended.merge(commit->appended);
@@ -146,6 +147,8 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   update.root_ = root;
   update.step_ = *step;
   update.is_asked_for_ = !facts.held;
+  if (*step == DeltaStep::copy && facts.lacks_commits)
+    update.least_rows_ = TH_TRY(table.count_rows(client, UINT64_MAX));
   update.position_ = {snapshot.table_id, snapshot.version, TH_TRY(hash_of_commit(root, snapshot.version))};
   if (*step == DeltaStep::load_appended) update.position_.base = facts.held.value_or(DeltaPosition()).base;
   if (*step != DeltaStep::copy) {
@@ -165,6 +168,8 @@ Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFi
   const SourceRecord begun = record_of(root_, position_, loading_, table.schema());
   if (begun != record_) TH_TRY(table.change_sources(client, std::array{SourceChange{record_, begun}}));
   Totals totals = TH_TRY(send(client, table, files, see));
+  if (TH_TRY(table.count_rows(client, least_rows_)) < least_rows_)
+    return explain(root_, false, may_have_been_restored().error());
   DeltaPosition whole = position_;
   whole.base = whole.version;
   const SourceRecord ended = record_of(root_, whole, loading_, table.schema());

@@ -31,6 +31,7 @@ class DeltaUpdate {
   Loading loading_;
   std::vector<std::string> paths_;  // To send.
   bool is_asked_for_ = false;
+  std::uint64_t least_rows_ = 0;  // A copy with fewer may erase what only the mirror has.
   DeltaStep step_ = DeltaStep::copy;
   std::optional<SourceRecord> record_;  // Of the position before. A stage has none.
   DeltaPosition position_;              // While the files are sent.

@@ -1,5 +1,7 @@
 #include "cli/load/delta_partitions.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/time.h>
 
@@ -16,11 +18,8 @@ Result<Value> read_time(const Column& column, const std::string& text, Query rea
   return CellReader(options).read(column, text);
 }
 
-std::string folder_for(const std::string& name, const std::string& text) {
-  const auto escaped = [](const std::string& word) {
-    return absl::StrReplaceAll(word, {{"%", "%25"}, {"=", "%3D"}, {"/", "%2F"}});
-  };
-  return fmt::format("{}={}/", escaped(name), escaped(text));
+std::string escaped(const std::string& word) {
+  return absl::StrReplaceAll(word, {{"%", "%25"}, {"=", "%3D"}, {"/", "%2F"}});
 }
 
 // A text that is no time stays as it is, for the reader to name.
@@ -49,10 +48,18 @@ Result<std::string> partition_folders(const FileOptions& options, const std::str
   std::string folders;
   for (const auto& [name, value] : delta.files.at(path.substr(delta.root.size() + 1))) {
     const std::optional<std::size_t> at = table != nullptr ? ColumnNames(*table).find(name) : std::nullopt;
-    const bool is_instant = !delta.column_types.contains(name) || delta.column_types.at(name) == "timestamp";
-    const bool needs_zone = value && is_instant && at && table->columns[*at].type == ColumnType::timestamp;
-    folders += folder_for(name, needs_zone ? TH_TRY(with_zone(options, table->columns[*at], *value))
-                                           : value.value_or("__HIVE_DEFAULT_PARTITION__"));
+    const Column* const column = at ? &table->columns[*at] : nullptr;
+    const auto logged = delta.column_types.find(absl::AsciiStrToLower(name));
+    const std::string type = logged != delta.column_types.end() ? logged->second : "timestamp";
+    std::string text = value.value_or(std::string(kNullFolder));
+    if (value && type == "timestamp" && column != nullptr && column->type == ColumnType::timestamp)
+      text = TH_TRY(with_zone(options, *column, text));
+    if (float narrow = 0; type == "float" && column != nullptr && column->type == ColumnType::float64 &&
+                          absl::SimpleAtof(text, &narrow) && std::isfinite(narrow))
+      text = fmt::to_string(double{narrow});
+    text = escaped(text);
+    if (value == kNullFolder && type == "string") text.replace(0, 1, "%5F");
+    folders += fmt::format("{}={}/", escaped(name), text);
   }
   return folders;
 }

@@ -22,6 +22,10 @@ bool may_load_live(const DeltaFacts& facts, const DeltaPosition& held) {
 
 }  // namespace
 
+std::unexpected<Error> may_have_been_restored() {
+  return stop("source_gap", "it has fewer rows than the table, and its log no longer shows whether it was restored");
+}
+
 Result<DeltaStep> plan_delta(const DeltaFacts& facts) {
   if (facts.copy_again) return DeltaStep::copy;
   if (facts.is_closed) return stop("source_gap", "nodes have been declared lost, so the table may lack rows of it");

@@ -39,6 +39,7 @@ struct DeltaFacts {
   bool only_appended =
       false;  // All commits since `base` are left, none deletes, and the appended files are still there.
   bool was_restored = false;     // By one of the commits since then that are left.
+  bool lacks_commits = false;    // Some have been cleaned away, and may have restored it.
   bool loaded_are_live = false;  // Every loaded file is in its snapshot.
 };
 
@@ -50,5 +51,7 @@ enum class DeltaStep : std::uint8_t {
 
 // The mirror may be the last copy of rows that its source has lost, so no such loss starts a copy.
 Result<DeltaStep> plan_delta(const DeltaFacts& facts);
+// For a copy that has fewer rows than the mirror, if the log lacks commits.
+std::unexpected<Error> may_have_been_restored();
 
 }  // namespace th::load

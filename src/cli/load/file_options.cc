@@ -91,7 +91,10 @@ Query FileOptions::recorded() const {
 }
 
 bool give_same_values(Query options, Query others) {
-  for (Query* each : {&options, &others}) each->erase("unknown_columns");
+  for (Query* each : {&options, &others}) {
+    each->erase("unknown_columns");
+    std::erase_if(*each, [](const auto& option) { return option.first == "apostrophes" && option.second == "keep"; });
+  }
   return options == others;
 }
 

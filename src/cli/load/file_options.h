@@ -25,7 +25,9 @@ struct FileOptions {
     return !read.empty() || !folders.empty() || !last_line.empty() || !partition_timezone.empty() || live_files;
   }
   bool nan_is_null() const { return read.contains("null") && read.at("null") == "nan"; }
-  ParquetOptions parquet() const { return {nan_is_null(), read.contains("null")}; }
+  ParquetOptions parquet() const {
+    return {nan_is_null(), read.contains("null"), delta ? &delta->column_types : nullptr};
+  }
   // Those that can change a value, as the record of a source keeps them.
   Query recorded() const;
   void follow(Query recorded);

@@ -33,6 +33,8 @@ struct Input {
 struct ParquetOptions {
   bool nan_is_null = false;
   bool nan_is_text = false;  // In a string column, unless it is null.
+  // Those of a Delta table, by their names in lower case. If there are any, the file's others are hidden.
+  const std::map<std::string, std::string>* logged_types = nullptr;
 };
 
 // "-" is standard input. Gzip, zstd and Parquet are known by their first bytes. The table that the rows are for, if

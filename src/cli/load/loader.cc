@@ -123,10 +123,15 @@ class Loader::Draft {
     if (const auto known = stored_.find(named.name); known != stored_.end()) {
       const SourceRecord& record = seen.record.emplace(known->second);
       seen.match = TH_TRY(match_of(file, record));
+      if (record.numbers_rows()) seen.predecessor = TH_TRY(find_predecessor(named, record));
       if (record.copy_of && by_id_.contains(record.ticket.id)) seen.original = by_id_.at(record.ticket.id);
     }
     const bool is_new = !seen.record || (!seen.record->numbers_rows() && seen.match.kind == Match::Kind::differs);
     if (is_new && file.rows() > 0 && !choices_.alike_is_other) seen.alike = TH_TRY(find_alike(named));
+    if (seen.is_pipe && seen.numbered && !seen.alike && !choices_.alike_is_other) {
+      seen.alike = TH_TRY(find_earlier_pipe(file, TH_TRY(loader_.table_->all_sources(*loader_.client_))));
+      seen.repeats_a_pipe = seen.alike.has_value();
+    }
     return seen;
   }
 
@@ -154,6 +159,7 @@ class Loader::Draft {
       record.ticket = loader_.table_->next_ticket(record.ticket);
     if (plan.action == load_again) record.facts.set(kLevel, &LoadFacts::replaced, {});
     record.position = plan.passed_rows;
+    if (file.rows() > record.rows) record.origin.set(kLevel, &FileOrigin::inode, named.inode());
     if (record.facts->unstored_hash == LoadFacts::kShiftedRows) {
       file.describe(record);
       return {};

@@ -1,5 +1,9 @@
 #include "cli/load/match.h"
 
+#include <sys/stat.h>
+
+#include "cli/load/places.h"
+
 namespace th::load {
 namespace {
 
@@ -74,6 +78,36 @@ Result<std::optional<SourceRecord>> find_read_otherwise(const CheckedFile& file,
     if (starts.contains(text) && (file.numbered() || TH_TRY(file.needs_options_of(*other)))) return *other;
   }
   return std::nullopt;
+}
+
+Result<std::optional<std::string>> find_predecessor(const NamedFile& named, const SourceRecord& record) {
+  const std::uint64_t inode = record.origin->inode;
+  if (inode == 0 || inode == named.inode() || named.file.rows() <= record.rows) return std::nullopt;
+  const std::string folder = std::filesystem::path(named.name).parent_path();
+  for (const std::string& name : TH_TRY(list_folder(folder)).value_or(std::vector<std::string>())) {
+    const std::string path = fmt::format("{}/{}", folder, name);
+    struct stat status{};
+    if (lstat(path.c_str(), &status) != 0 || status.st_ino != inode || !S_ISREG(status.st_mode) ||
+        unpacked_name(path) == named.name)
+      continue;
+    // A new file may have got the number.
+    if (TH_TRY(Snapshot::take(path)).extend_crc(0, 0, record.bytes.size_bytes) == record.bytes.crc) return path;
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<SourceRecord>> find_earlier_pipe(const CheckedFile& file, const SourceRecords& all) {
+  std::map<std::uint64_t, const SourceRecord*> by_first_row;
+  for (const SourceRecord& other : all)
+    if (other.numbers_rows() && other.name.starts_with(kPipePrefix)) by_first_row[other.first_row] = &other;
+  std::optional<SourceRecord> found;
+  if (by_first_row.empty()) return found;
+  RowHasher hasher(file.schema(), kMaxColumns);
+  TH_TRY(file.visit(0, file.rows(), [&](const ReadRow& row) {
+    const auto other = by_first_row.find(hasher.hash_alone(row));
+    if (other != by_first_row.end() && !found) found = *other->second;
+  }));
+  return found;
 }
 
 Result<bool> has_text_of(const CheckedFile& file, const CheckedFile& other) {

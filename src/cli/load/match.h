@@ -18,6 +18,12 @@ Result<std::uint64_t> rows_known(const NamedFile& named);
 // loaded from the bytes with which the file begins.
 Result<std::optional<SourceRecord>> find_read_otherwise(const CheckedFile& file, const SourceRecords& others);
 
+// A file beside it that is the one which was loaded under its name, if that has been renamed.
+Result<std::optional<std::string>> find_predecessor(const NamedFile& named, const SourceRecord& record);
+
+// A pipe may give the same rows in another order. This gives an earlier one of `all` whose first row it has.
+Result<std::optional<SourceRecord>> find_earlier_pipe(const CheckedFile& file, const SourceRecords& all);
+
 // Whether its unpacked text begins with the other's.
 Result<bool> has_text_of(const CheckedFile& file, const CheckedFile& other);
 

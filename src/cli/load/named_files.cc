@@ -22,7 +22,7 @@ bool is_small_file(const std::string& path) {
 
 std::string make_up_name() {
   constexpr std::size_t kHexDigits = 12;
-  return fmt::format("pipe-{}-{}", absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()),
+  return fmt::format("{}{}-{}", kPipePrefix, absl::FormatTime("%Y%m%dT%H%M%SZ", absl::Now(), absl::UTCTimeZone()),
                      make_secret().substr(0, kHexDigits));
 }
 
@@ -60,6 +60,10 @@ Result<std::vector<Naming>> name_files(Client& client, const RemoteTable& table,
 }
 
 }  // namespace
+
+std::uint64_t NamedFile::inode() const {
+  return name.starts_with('/') && name == unpacked_name(whole_path(file.path())) ? file.snapshot().inode() : 0;
+}
 
 Result<std::vector<NamedFile>> check_files(Client& client, const RemoteTable& table, const Reading& reading,
                                            std::span<const std::string> paths, const CheckFile& check) {

@@ -14,7 +14,11 @@ struct NamedFile {
   // The record of that name from before the file was opened. A file that only grows has all of its rows. That is not so
   // for a later record, which another load may have made from the file as it was later.
   std::optional<SourceRecord> earlier;
+
+  // Zero unless it is named by its path on this machine.
+  std::uint64_t inode() const;
 };
+inline constexpr std::string_view kPipePrefix = "pipe-";
 
 // Takes a path and its record. Nothing leaves the file out. Only that of a follower is called on one thread, in order.
 using CheckFile =

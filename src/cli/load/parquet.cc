@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <unistd.h>
 
@@ -54,6 +55,14 @@ std::string target_of(const Column& column) {
   return column.type == timestamp || column.type == boolean ? "other" : std::to_string(column.scale);
 }
 
+// The converter's word for what a Delta table says of a column's times. Nothing if it lacks the column.
+std::optional<std::string> clock_of(const ParquetOptions& parquet, std::string_view name) {
+  if (parquet.logged_types == nullptr || parquet.logged_types->empty()) return "";
+  const auto type = parquet.logged_types->find(absl::AsciiStrToLower(std::string(name)));
+  if (type == parquet.logged_types->end()) return std::nullopt;
+  return type->second == "timestamp" ? "instant:" : type->second == "timestamp_ntz" ? "local:" : "";
+}
+
 }  // namespace
 
 Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOptions parquet) {
@@ -68,9 +77,13 @@ Result<Input> convert_parquet(int descriptor, const Schema* table, ParquetOption
   std::vector<std::string> targets;
   JsonFields parser;
   for (const JsonField& field : TH_TRY(parser.parse(std::string_view(description).substr(line_end + 1), 1))) {
-    input.declared.emplace(field.name, field.text);
+    const std::optional<std::string> clock = clock_of(parquet, field.name);
+    if (clock) input.declared.emplace(field.name, field.text);
     const std::optional<std::size_t> at = names ? names->find(field.name) : std::nullopt;
-    targets.push_back(at ? target_of(table->columns[*at]) : names ? "unread" : "unknown");
+    targets.push_back(!clock ? "hidden"
+                             : *clock + (at      ? target_of(table->columns[*at])
+                                         : names ? "unread"
+                                                 : "unknown"));
   }
   if (targets.empty()) return unreadable("it has no columns");
   targets.emplace_back(parquet.nan_is_null ? "nan-is-null" : parquet.nan_is_text ? "nan-is-text" : "nan-is-nan");

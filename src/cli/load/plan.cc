@@ -55,6 +55,13 @@ class Planner {
   Result<Plan> plan_numbered(const SourceRecord& record) const {
     switch (file_.match.kind) {
       case begins:
+        if (file_.predecessor) {
+          return refuse(
+              "it begins with the {0} rows that were loaded as {name}, but that file is now {1}. If this is a new one, "
+              "run `tallyhost source rename {table} {name} {1}`, and give --if-alike=other. If it has the same rows "
+              "again, move the other out of its folder",
+              record.rows, shell_word(*file_.predecessor));
+        }
         if (choices_.resend && record.facts->unstored_hash == LoadFacts::kShiftedRows)
           return refuse("the table now takes rows of it that were rejected, so the others would be stored twice. {0}",
                         correction());
@@ -144,6 +151,13 @@ class Planner {
                     shell_word(other.name));
     }
     const std::string source = shell_word(other.name);
+    if (file_.repeats_a_pipe) {
+      return refuse(
+          "it has the first row of the source {0}, and may have the others in another order. If so, run `tallyhost "
+          "table delete {table} --source={0}` first. If its rows are others, name it with --source, or give "
+          "--if-alike=other",
+          source);
+    }
     return refuse(
         "it begins like the source {0}, which was loaded with {1}. {2}, and give its options. If its rows are others, "
         "as from another till, give --if-alike=other. A copy needs no load",

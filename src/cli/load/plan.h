@@ -66,6 +66,8 @@ struct Sighting {
   std::optional<SourceRecord> original;  // If the record is that of a copy, which releases up to 0.8.0 made.
   // Without a record: a source with its first row, with its bytes under other options, or half corrected.
   std::optional<SourceRecord> alike;
+  bool repeats_a_pipe = false;             // Then it only has that first row somewhere.
+  std::optional<std::string> predecessor;  // The path to which the record's own file has been renamed.
 };
 
 struct Plan {

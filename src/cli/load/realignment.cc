@@ -6,21 +6,21 @@ namespace th::load {
 namespace {
 
 // Nothing if the record is right, or the file does not begin with its text.
-Result<std::optional<RowRun>> read_anew(const CheckedFile& file, const SourceRecord& record) {
+Result<std::optional<RowRun>> read_anew(const CheckedFile& file, const SourceRecord& record, bool is_altered) {
   const bool is_comparable = !record.feed && !record.copy_of && record.bytes.size_bytes > 0 && file.rows() > 0 &&
                              file.passed_rows() == 0 && file.numbered() == record.numbers_rows() &&
                              record.columns <= file.schema().columns.size();
   if (!is_comparable) return std::nullopt;
   const bool begins = TH_TRY(file.begins_with(record));
-  if (begins && (file.rows() == record.rows || !file.sifts())) return std::nullopt;
+  if (begins && (file.rows() == record.rows || !file.sifts() || !is_altered)) return std::nullopt;
   const bool has_other_options = !give_same_values(record.options, file.options());
   if (has_other_options && (record.numbers_rows() || TH_TRY(file.needs_options_of(record)))) return std::nullopt;
   const std::optional<RowRun> run = TH_TRY(file.rows_of_text(text_of(record), record.bytes.ends_in_a_row));
   return run && begins && run->rows == record.rows ? std::nullopt : run;
 }
 
-Result<SourceRecord> realigned(const CheckedFile& file, SourceRecord record) {
-  const std::optional<RowRun> run = TH_TRY(read_anew(file, record));
+Result<SourceRecord> realigned(const CheckedFile& file, SourceRecord record, bool is_altered) {
+  const std::optional<RowRun> run = TH_TRY(read_anew(file, record, is_altered));
   if (!run || run->rows > file.rows()) return record;
   const bool is_finished = record.position == record.rows;
   if (record.numbers_rows()) {
@@ -42,12 +42,11 @@ Result<SourceRecord> realigned(const CheckedFile& file, SourceRecord record) {
 }  // namespace
 
 Result<> realign_records(Client& client, const RemoteTable& table, std::span<NamedFile> files) {
-  if (!table.may_have_gained_columns()) return {};
   std::map<std::string, SourceRecord> changed;  // A log may be there both plain and packed.
   std::vector<SourceChange> changes;
   for (const NamedFile& named : files) {
     if (!named.earlier || changed.contains(named.name)) continue;
-    const SourceRecord record = TH_TRY(realigned(named.file, *named.earlier));
+    const SourceRecord record = TH_TRY(realigned(named.file, *named.earlier, table.may_have_gained_columns()));
     if (record != named.earlier) changes.push_back({named.earlier, changed[named.name] = record});
   }
   TH_TRY(table.change_sources(client, changes));

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cli/load/remote_table.h"
 #include "cli/load/source_names.h"
 
 namespace th::load {
@@ -18,6 +19,7 @@ Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& 
     if (record.feed || (is_folder ? !is_below : name != from)) continue;
     SourceRecord moved = record;
     moved.name = to + name.substr(from.size());
+    moved.origin.set(kLevel, &FileOrigin::inode, 0);  // The user says that this name is the file.
     if (is_folder && !TH_TRY(is_there(moved.name)) && TH_TRY(is_there(name))) {
       ++renaming.left;
       continue;

@@ -161,9 +161,9 @@ FolderValues folder_values(std::string_view path) {
   for (std::size_t end = 0; (end = path.find('/')) != std::string_view::npos; path.remove_prefix(end + 1)) {
     const std::size_t sign = path.substr(0, end).find('=');
     if (sign == 0 || sign == std::string_view::npos) continue;
-    const std::string value = without_percent_escapes(path.substr(sign + 1, end - sign - 1));
+    const std::string_view value = path.substr(sign + 1, end - sign - 1);
     values[without_percent_escapes(path.substr(0, sign))] =
-        value == "__HIVE_DEFAULT_PARTITION__" ? std::nullopt : std::optional(value);
+        value == kNullFolder ? std::nullopt : std::optional(without_percent_escapes(value));
   }
   return values;
 }

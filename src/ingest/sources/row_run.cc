@@ -59,8 +59,8 @@ std::uint64_t RowHasher::hash_of(const ReadRow& row) {
   return checksum({spelled_.data(), size});
 }
 
-void RowHasher::add(const ReadRow& row) {
-  run_ = {run_.rows + 1, multiply_add(run_.hash, kBase, hash_of(row) % kPrime)};
-}
+std::uint64_t RowHasher::hash_alone(const ReadRow& row) { return hash_of(row) % kPrime; }
+
+void RowHasher::add(const ReadRow& row) { run_ = {run_.rows + 1, multiply_add(run_.hash, kBase, hash_alone(row))}; }
 
 }  // namespace th

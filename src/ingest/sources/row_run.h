@@ -22,6 +22,8 @@ class RowHasher {
   RowHasher(const Schema& schema, std::size_t columns);
 
   std::uint64_t hash_of(const ReadRow& row);
+  // That of a run of this row alone.
+  std::uint64_t hash_alone(const ReadRow& row);
   void add(const ReadRow& row);
   const RowRun& run() const { return run_; }
 

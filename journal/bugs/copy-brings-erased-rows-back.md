@@ -1,0 +1,19 @@
+# A copy that started by itself brought erased rows back
+
+**Status:** Fixed in 0.10.0, but for one kind of table, which is open.
+
+**Found by:** the reviewer of the project's admitted faults, and the tester of loads and followers.
+
+**How it showed:** After a delete and a purge here, `VACUUM FULL` there brought the row back, also in a table with versions. So did a rewrite of a Delta table.
+
+**Cause:** Only a table with versions remembered deletes, and a copy of PostgreSQL never asked for those.
+
+**Fix:** A client's delete in a mirror leaves the hash of its key for ever. A copy that nobody asked for leaves those keys out, and any other change from the source forgets the hash. A Delta mirror without a key stops if it has fewer rows than it loaded.
+
+**Test:** `tests/follow/test_erased_rows.py`.
+
+**Cost:** Level 4. 32 bytes for each such row, also after its table is dropped, and a hash and a look-up for each change of a mirror while its partition has any deleted version.
+
+**What failed:** Stopping at any copy after a delete is simpler, but the first erasure would end all unattended upkeep.
+
+**What is left:** A Delta mirror with no key and a retention cannot tell a delete from an expiry: `test_without_a_key_but_with_a_retention_it_stays_out` is expected to fail. A change at the source that only a copy has seen leaves the row out.
