@@ -57,9 +57,9 @@ Result<> MovedFiles::see(Follower& follower, const FolderScan& scan) {
 Result<> MovedFiles::check_not_older(const load::CheckedFile& file) const {
   if (file.snapshot().modified_ns() >= newest_ns_) return {};
   return fail(Code::conflict, "ambiguous_source",
-              "{}: it is older than {}, which was loaded and has gone, and it may replace that file's rows. If its "
-              "rows should win, `touch` it. Otherwise move it out of the folder, and `tallyhost load "
-              "--on-conflict=skip` adds its other rows",
+              "{}: it is older than {}, which was loaded and has gone, and it may replace that file's rows. If it was "
+              "loaded under another name, run `tallyhost source rename` for it. If its rows should win, `touch` it. "
+              "Otherwise move it out of the folder, and `tallyhost load --on-conflict=skip` adds its other rows",
               file.path(), newest_);
 }
 

@@ -85,7 +85,7 @@ Result<std::optional<std::string>> find_predecessor(const NamedFile& named, cons
   if (inode == 0 || inode == named.inode() || named.file.rows() <= record.rows) return std::nullopt;
   const std::string folder = std::filesystem::path(named.name).parent_path();
   for (const std::string& name : TH_TRY(list_folder(folder)).value_or(std::vector<std::string>())) {
-    const std::string path = fmt::format("{}/{}", folder, name);
+    std::string path = fmt::format("{}/{}", folder, name);
     struct stat status{};
     if (lstat(path.c_str(), &status) != 0 || status.st_ino != inode || !S_ISREG(status.st_mode) ||
         unpacked_name(path) == named.name)
