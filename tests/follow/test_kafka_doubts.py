@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from broker import Broker
+from broker import IN_TRANSACTION, Broker
 from exports import table_rows
 from feeds import MOVING, stored
 from fees import rename
@@ -79,6 +79,21 @@ def test_a_tie_is_a_bad_record(cluster: Cluster, broker: Broker, tmp_path: Path)
     with following(cluster, table, url, "--rejects", tmp_path / "rejects") as follower:
         follower.until(lambda: report_of(cluster, table).get("rejected") == 1)
     assert [reject["position"] for reject in rejects_in(tmp_path / "rejects")] == ["offset 1 of partition 0"]
+
+
+def test_the_end_voids_a_first_copy(cluster: Cluster, broker: Broker) -> None:
+    def is_staged() -> bool:
+        return "tallyhost-stage" in map(str.lower, cluster.retrying("GET", f"/v1/tables/{topic.table}").headers)
+
+    topic = Topic(cluster, broker, MOVING)
+    topic.write_as_client(2).ok()
+    topic.log.add({**KEY, "step": 1}, KEY, flags=IN_TRANSACTION)  # No copy ends before its commit.
+    with following(cluster, topic.table, topic.url, "--copy-again") as follower:
+        follower.until(is_staged)
+        topic.end()
+        topic.log.commit()
+        follower.failure()
+    assert topic.steps() == [2]
 
 
 def test_a_column_is_not_taken_for_the_mark_of_a_delete(cluster: Cluster, broker: Broker) -> None:

@@ -261,7 +261,8 @@ Result<> RemoteTable::begin_deletion(Client& client, SourceRecord& source) const
 Result<> RemoteTable::forget(Client& client, SourceRecord source) {
   if (source.feed) {
     TH_TRY(fence_feed(client, source));
-    if (mirror_ == source.name) TH_TRY(end_mirror(client, source.name));
+    // That also voids the source's first copy.
+    if (mirror_ == source.name || (mirror_.empty() && stage_id_)) TH_TRY(end_mirror(client, source.name));
   }
   return change_sources(client, std::array{SourceChange{.expected = source}});
 }
