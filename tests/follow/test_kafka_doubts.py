@@ -135,3 +135,14 @@ def test_a_later_zone_moves_dates_or_is_refused(cluster: Cluster, broker: Broker
 def test_the_library_can_log_in_to_kafka_4_with_scram() -> None:
     linked = subprocess.check_output(["ldd", TALLYHOST.with_name("tallyhost-follow")], text=True).split()
     assert ctypes.CDLL(linked[linked.index("librdkafka.so.1") + 2]).rd_kafka_version() >= 0x02060100
+
+
+@pytest.mark.xfail(strict=True, reason="--end forgets that the feed began without a zone")
+def test_a_topic_that_is_read_anew_keeps_the_keys_of_its_dates(cluster: Cluster, broker: Broker) -> None:
+    columns = [{"name": "id", "type": "timestamp"}, *MOVING["columns"][1:]]
+    topic = Topic(cluster, broker, {**VERSIONS, "columns": columns})
+    topic.log.add({"id": "2026-01-15", "account": 7, "step": 1})
+    topic.read()
+    topic.read("--timezone=Europe/Paris")
+    topic.end()
+    assert topic.read("--timezone=Europe/Paris") == [1]

@@ -57,3 +57,12 @@ def test_a_tie_is_a_bad_record(cluster: Cluster, tmp_path: Path) -> None:
     with following(cluster, table, folder, "--rejects", tmp_path / "rejects") as follower:
         await_a_look(cluster, table, follower)
     assert "line 3" in rejects_in(tmp_path / "rejects")[0]["cause"]
+
+
+@pytest.mark.xfail(strict=True, reason="`load` takes a folder by names, and its follower by times")
+def test_a_load_of_its_folder_keeps_the_newer_value(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    for number in 9, 10:
+        put(tmp_path / f"batch-{number}.csv", text_of([(1, 1, number)]), modified_s=number)
+    cluster.cli("load", table, tmp_path, "--replace", "--on-conflict=replace", check=False)
+    assert stored(cluster, table) != [(1, 1, 9)]

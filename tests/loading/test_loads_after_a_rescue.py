@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from small_tables import create, create_with, refusal, stored, values
@@ -247,3 +248,12 @@ def test_a_rescue_stops_a_load_that_is_under_way(start_cluster: StartCluster, tm
     rescue = before("/rows?", 0, lambda: rescue_without_loss(cluster, table))
     done = run_through(cluster, lambda _method, path, _body: rescue(path), "load", table, file)
     assert done.returncode == 1 and count(cluster, table) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="rows that are not found count as stored under other numbers")
+def test_a_file_of_which_no_row_is_left_can_be_resent(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    (table,) = lose_rows(cluster, tmp_path / "a.csv", table_count=1)
+    lost = write(tmp_path / "b.csv", "k,item\n-1,bun\n")
+    adopt(cluster, table, lost, "--some-gone")
+    assert load(cluster, table, lost, "--resend") == (1, 0)

@@ -3,6 +3,7 @@
 import json
 from typing import Any
 
+import pytest
 import tallyhost as python
 from harness import Cluster, Response
 from small_tables import create, stored
@@ -39,6 +40,14 @@ def test_a_fill_leaves_the_next_version_to_the_source(cluster: Cluster) -> None:
     change = [{"k": 1, "id": 1, "version": 2, "status": "charged_back"}]
     assert post(cluster, table, "update", change).ok()["updated"] == 1
     assert stored(cluster, table)[0] == payment(1, 2, "charged_back", 7)
+
+
+@pytest.mark.xfail(strict=True, reason="a fill ignores its row's version")
+def test_a_fill_from_an_older_version_undoes_no_clearing(cluster: Cluster) -> None:
+    table = create(cluster, SCHEMA)
+    cluster.insert(table, [payment(1, 2)])
+    post(cluster, table, "fill", [payment(1, 1, fee=7)])
+    assert stored(cluster, table) == [payment(1, 2)]
 
 
 def test_a_fill_brings_no_deleted_row_back_and_names_absent_ones(cluster: Cluster) -> None:
