@@ -1,6 +1,7 @@
 #include "pgwire/answer.h"
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "pgwire/column_writer.h"
 #include "pgwire/settings.h"
 #include "pgwire/sqlstate.h"
@@ -15,9 +16,18 @@ constexpr Row kRowsBetweenChecks = 64;
 
 Field field_of(const query::Heading& heading, Oid type) {
   const query::PgType* const known = query::find_pg_type(type);
-  const bool has_digits = type == oid::kNumeric && heading.sort == query::Heading::Sort::decimal;
+  const bool has_digits = type == oid::kNumeric && heading.precision != 0;
   return {heading.name, type, known != nullptr ? known->size_bytes : std::int16_t{-1},
           has_digits ? query::numeric_modifier(heading.precision, heading.scale) : -1};
+}
+
+// Where no description could be had, a number has the narrowest type that holds its value.
+bool is_as_promised(Oid type, Oid promised) {
+  const query::PgType* const element = query::find_element_type(type);
+  const query::PgType* const promised_element = query::find_element_type(promised);
+  if (element != nullptr && promised_element != nullptr) return is_as_promised(element->oid, promised_element->oid);
+  return type == promised || (type == oid::kInt4 && promised == oid::kInt8) ||
+         (is_integer(type) && promised == oid::kNumeric);
 }
 
 abi::Response response_of(Reply reply) { return {200, "application/octet-stream", std::move(reply).into_body()}; }
@@ -164,6 +174,8 @@ Result<abi::Response> render(const query::Answer& answer, const Inquiry& inquiry
   Writers writers;
   for (std::size_t at = 0; at < columns; ++at) {
     const Oid type = is_promised ? inquiry.promised_types[at] : answer.headings[at].oid;
+    if (!is_as_promised(answer.headings[at].oid, type) && contains(answer.rows[at].flags, std::uint8_t{0}))
+      return other_result_type();
     const bool in_binary = inquiry.copy ? copies_binary : inquiry.formats.is_binary(at);
     reply.description.fields.push_back(field_of(answer.headings[at], type));
     writers.push_back(TH_TRY(ColumnWriter::make(answer.rows[at], type, in_binary, zone)));

@@ -2,8 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
+#include "ingest/formats/bad_input.h"
 #include "ingest/formats/cell_text.h"
 #include "pgwire/sqlstate.h"
+#include "query/run/arrays.h"
 #include "query/run/calendar.h"
 
 namespace th::pgwire {
@@ -21,26 +23,31 @@ bool all_values(const query::Values& column, Test test) {
   return true;
 }
 
-// Such a value is a string in PostgreSQL's text form, as are the elements of an array.
-Result<Bytes> as_binary(std::string_view text, Oid type) {
+// Of the text of an element.
+Result<Bytes> element_as_binary(const std::string& text, query::Type element, Oid type) {
+  if (is_string(type)) return text;
+  const std::optional<Int128> cell = element.kind != Kind::text ? query::read_cell(text, element) : std::nullopt;
+  if (!cell)
+    return refuse("feature_not_supported", "{} cannot be sent in binary; cast its array to text", quoted_text(text));
+  query::Values column{element};
+  column.append(*cell);
   Bytes out;
-  std::int64_t number = 0;
-  if (const query::PgType* const element_type = query::find_element_type(type)) {
-    Elements elements = TH_TRY(read_text_array(text));
-    for (auto& element : elements) {
-      if (element) element = TH_TRY(as_binary(*element, element_type->oid));
-    }
-    put_binary_array(out, elements, element_type->oid);
-  } else if (is_string(type)) {
-    out = text;
-  } else if (type == oid::kBool) {
-    put<std::uint8_t>(out, text.starts_with('t'));
-  } else if (is_integer(type) && absl::SimpleAtoi(std::string(text), &number)) {
-    put(out, number);
-    out.erase(0, sizeof number - query::find_pg_type(type)->size_bytes);
-  } else {
+  const absl::TimeZone any_zone;
+  TH_TRY(ColumnWriter::make(column, type, /*is_binary=*/true, any_zone)).append(out, 0);
+  return out;
+}
+
+// Such a value is a string in PostgreSQL's text form.
+Result<Bytes> as_binary(std::string_view text, query::Type array, Oid type) {
+  const query::PgType* const element_type = query::find_element_type(type);
+  if (element_type == nullptr)
     return refuse("feature_not_supported", "a column of the type {} cannot be sent in binary; cast it to text", type);
+  Elements elements = TH_TRY(read_text_array(text));
+  for (auto& element : elements) {
+    if (element) element = TH_TRY(element_as_binary(*element, query::element_of(array), element_type->oid));
   }
+  Bytes out;
+  put_binary_array(out, elements, element_type->oid);
   return out;
 }
 
@@ -140,7 +147,8 @@ struct ColumnWriter::Forms {
     if (column.type.kind != Kind::text) return other_result_type();
     if (!is_binary || is_string(type)) return [](Writer own, Bytes& out, Row row) { out += own.column_->text_at(row); };
     for (Row row = 0; row < column.cells.size(); ++row)
-      writer.arrays_.push_back(writer.is_null(row) ? Bytes() : TH_TRY(as_binary(column.text_at(row), type)));
+      writer.arrays_.push_back(writer.is_null(row) ? Bytes()
+                                                   : TH_TRY(as_binary(column.text_at(row), column.type, type)));
     return [](Writer own, Bytes& out, Row row) { out += own.arrays_[row]; };
   }
 

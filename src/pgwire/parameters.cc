@@ -29,7 +29,16 @@ std::string name_of(Oid type) {
 Result<std::int64_t> since_1970(Int128 since_2000_us) {
   const Int128 time_us = since_2000_us + Int128{kEpochDays} * kDayUs;
   if (time_us > INT64_MIN / 2 && time_us < INT64_MAX / 2) return static_cast<std::int64_t>(time_us);
-  return refuse("datetime_field_overflow", "a time is infinite or out of range");
+  return refuse("datetime_field_overflow", "a time is out of range");
+}
+
+// The least and the greatest count are the infinities, whose word it puts in `text`.
+template <class Count>
+std::optional<Count> unless_infinite(Count count, std::string& text) {
+  using Range = std::numeric_limits<Count>;
+  if (count != Range::min() && count != Range::max()) return count;
+  text = count < 0 ? "-infinity" : "infinity";
+  return std::nullopt;
 }
 
 Result<std::string> as_text(std::string_view binary, Oid type) {
@@ -62,11 +71,13 @@ Result<std::string> as_text(std::string_view binary, Oid type) {
       append_float(text, std::bit_cast<double>(fields.number<std::uint64_t>()));
       break;
     case oid::kDate:
-      append_date(text, TH_TRY(since_1970(Int128{fields.number<std::int32_t>()} * kDayUs)));
+      if (const auto days = unless_infinite(fields.number<std::int32_t>(), text))
+        append_date(text, TH_TRY(since_1970(Int128{*days} * kDayUs)));
       break;
     case oid::kTimestamp:
     case oid::kTimestampTz:
-      append_time(text, TH_TRY(since_1970(fields.number<std::int64_t>())), type == oid::kTimestamp ? nullptr : &kUtc);
+      if (const auto time_us = unless_infinite(fields.number<std::int64_t>(), text))
+        append_time(text, TH_TRY(since_1970(*time_us)), type == oid::kTimestamp ? nullptr : &kUtc);
       break;
     case oid::kTime:
       append_interval(text, 0, 0, fields.number<std::int64_t>());

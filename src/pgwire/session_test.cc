@@ -227,7 +227,7 @@ TEST(Session, GoesOnAfterACancelButNotAfterARevocation) {
 )");
 }
 
-TEST(Session, KeepsTheTypesThatItHasNamedOrRefuses) {
+TEST(Session, NamesATypeThatHoldsWhateverItsParametersAre) {
   expect_after_log_in(R"(
 > Ps|select $1::int * 4000000000000000000 as x|||
 < 1
@@ -235,13 +235,13 @@ TEST(Session, KeepsTheTypesThatItHasNamedOrRefuses) {
 < 2
 > DP|
 ? select $1::int * 4000000000000000000 as x
-< T x:20
+< T x:1700
 > B|s||||^|||^7||
 < 2
 > E|||||
 ? select $1::int * 4000000000000000000 as x
-< E ERROR 0A000
-> E|||||
+< D 28000000000000000000
+< C SELECT 1
 > S
 < Z I
 )");

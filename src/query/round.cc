@@ -25,6 +25,7 @@ struct Asked {
 
   Question question;  // Without its text.
   Statement statement;
+  std::optional<Statement> described;  // In a session, if it has parameters: with stand-ins for those that have types.
   std::shared_ptr<const Catalog> catalog;
   Objects objects;
   std::vector<std::string> tables;
@@ -33,8 +34,8 @@ struct Asked {
 };
 
 // All rights are checked before anything else is said of the statement.
-Result<std::shared_ptr<const Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog, Work& work,
-                                         bool describes = false) {
+Result<std::shared_ptr<Asked>> ask(const Question& question, std::shared_ptr<const Catalog> catalog, Work& work,
+                                   bool describes = false) {
   auto asked = std::make_shared<Asked>(
       question, TH_TRY(parse(question.sql, {question.parameters, question.parameter_types, describes})),
       std::move(catalog));
@@ -60,8 +61,9 @@ class Planning final : public Surroundings {
            std::uint64_t call_bytes, Remedies remedies = {})
       : asked_(asked), known_(known), crowded_(crowded), call_bytes_(call_bytes), remedies_(remedies) {}
 
-  Result<QueryPlan> run() {
-    return plan(asked_.statement, *this, asked_.question.now_us, asked_.level(), asked_.question.most_rows);
+  Result<QueryPlan> run() { return run(asked_.statement, Purpose::run); }
+  Result<QueryPlan> run(const Statement& statement, Purpose purpose) {
+    return plan(statement, *this, asked_.question.now_us, asked_.level(), asked_.question.most_rows, purpose);
   }
   // The trees whose rows it has asked for in vain. Only the first is planned for good.
   const std::vector<Tree>& unknown() const { return unknown_; }
@@ -99,6 +101,52 @@ class Planning final : public Surroundings {
   std::size_t given_ = 0;
   std::vector<Tree> unknown_;
 };
+
+// Gives each parameter without a type that of its place. Where `only_if_needed`, one that is used once and is not cast
+// stays without, as a quoted constant does.
+Result<std::vector<Oid>> settle_types(const Asked& asked, const Question& question, bool only_if_needed) {
+  std::vector<Oid> types = question.parameter_types;
+  std::ranges::replace(types, oid::kUnknown, 0U);
+  types.resize(std::max(types.size(), asked.statement.text.uses().size()));
+  if (!contains(types, 0U)) return types;
+  const Statement statement = TH_TRY(parse(question.sql, {{}, types, /*are_unknown=*/true}));
+  Planning planning(asked, {}, {}, 0);
+  for (const auto& [number, type] : TH_TRY(type_parameters(statement, planning, asked.level()))) {
+    if (!only_if_needed || type.is_cast || statement.text.uses()[number - 1] > 1) types[number - 1] = type.oid;
+  }
+  if (!only_if_needed) std::ranges::replace(types, 0U, oid::kText);
+  return types;
+}
+
+// For a session, whose parameters each have one type.
+Result<> settle_parameters(Asked& asked, const Question& question) {
+  const std::vector<Oid> types = TH_TRY(settle_types(asked, question, /*only_if_needed=*/true));
+  if (types != question.parameter_types) asked.statement = TH_TRY(parse(question.sql, {question.parameters, types}));
+  if (Result<Statement> described = parse(question.sql, {question.parameters, types, /*are_unknown=*/true}))
+    asked.described = *std::move(described);
+  return {};
+}
+
+Result<std::vector<Heading>> describe_headings(const Asked& asked, const Statement& statement) {
+  std::vector<Heading> headings = TH_TRY(Planning(asked, {}, {}, 0).run(statement, Purpose::describe)).headings;
+  for (Heading& heading : headings) {
+    if (!statement.text.uses().empty() && heading.precision > Terms::kMostCellDigits && heading.scale != 0)
+      heading.precision = 0;
+  }
+  return headings;
+}
+
+// A plan types a number by the values of parameters and subqueries, and a session is told what any of them would fit.
+void widen_headings(const Asked& asked, std::vector<Heading>& headings) {
+  using enum Heading::Sort;
+  if (std::ranges::none_of(headings, [](const Heading& heading) { return heading.sort <= decimal; })) return;
+  const Result<std::vector<Heading>> described =
+      describe_headings(asked, asked.described ? *asked.described : asked.statement);
+  for (std::size_t at = 0; described && at < std::min(headings.size(), described->size()); ++at) {
+    const Heading& wider = (*described)[at];
+    if (headings[at].sort <= wider.sort && wider.sort <= decimal) headings[at] = wider;
+  }
+}
 
 bool is_laid_out(const abi::TallyView& tally, const abi::TallyLayout& layout) {
   return tally.header.key_kind == layout.key_kind && (!layout.scalar || tally.size() <= 1) &&
@@ -146,22 +194,19 @@ struct Round::Progress {
 Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
   Work work({});
   const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog), work, /*describes=*/true));
-  QueryPlan plan = TH_TRY(Planning(*asked, {}, {}, 0).run());
-  if (asked->statement.parsed->is_explained) plan.headings = {explanation_heading()};
-  std::vector<Oid> types = question.parameter_types;
-  types.resize(std::max(types.size(), asked->statement.text.highest_parameter()));
-  for (std::uint32_t number = 0; Oid & type : types) {
-    const auto inferred = plan.parameter_types.find(++number);
-    if (type == 0 || type == oid::kUnknown)
-      type = inferred != plan.parameter_types.end() ? inferred->second : oid::kText;
-  }
-  return Description{std::move(plan.headings), std::move(types)};
+  std::vector<Oid> types = TH_TRY(settle_types(*asked, question, /*only_if_needed=*/false));
+  std::vector<Heading> headings =
+      TH_TRY(describe_headings(*asked, TH_TRY(parse(question.sql, {{}, types, /*are_unknown=*/true}))));
+  if (asked->statement.parsed->is_explained) headings = {explanation_heading()};
+  return Description{std::move(headings), std::move(types)};
 }
 
 Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,
                           const Allowance& allowance) {
   Work work(allowance);
-  Progress progress{TH_TRY(ask(question, std::move(catalog), work))};
+  const std::shared_ptr<Asked> asked = TH_TRY(ask(question, std::move(catalog), work));
+  if (question.session && !question.parameters.empty()) TH_TRY(settle_parameters(*asked, question));
+  Progress progress{asked};
   for (const auto& [layout, table] : progress.asked->memory) progress.size_bytes += table.rows.size_bytes();
   if (!progress.asked->statement.parsed->is_explained) return advance(std::move(progress), work);
   Planning planning(*progress.asked, {}, {}, allowance.budget.call_bytes);
@@ -242,6 +287,8 @@ Result<Step> Round::advance(Progress progress, Work& work) {
     Relation rows = TH_TRY(execute(std::exchange(progress.tree, {}), progress.stages, work));
     if (progress.whole) {
       for (const auto& column : rows.columns) TH_TRY(check_values(*column));
+      if (progress.asked->question.session && (progress.asked->described || !progress.known.empty()))
+        widen_headings(*progress.asked, progress.whole->headings);
       return Answer{std::move(progress.whole->headings), std::move(rows), progress.whole->lists_rows,
                     !progress.asked->tables.empty() || !progress.asked->memory.empty()};
     }

@@ -25,8 +25,7 @@ struct Description {
   std::vector<Oid> parameter_types;  // None is zero.
 };
 
-// Without running anything, and without the values of parameters. A number that this calls a decimal may turn out an
-// integer, or have another scale.
+// Without running anything, and without the values of parameters. In a session, an answer has the same types.
 Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog);
 
 // A query that waits for the hosts to run one stage. Immutable, so a step that was cut short can be taken again.

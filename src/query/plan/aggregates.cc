@@ -4,6 +4,7 @@
 #include "query/plan/array_terms.h"
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
+#include "query/plan/interval_days.h"
 #include "query/run/folds.h"
 #include "query/run/fractions.h"
 #include "query/sql/refusal.h"
@@ -123,12 +124,15 @@ class AggregateBinder {
     const Type type = terms_.type(value_);
     const bool is_time =
         !contains(kSpreads, call_.name) && (type.kind == Kind::interval || (interpolates && type.is_time()));
+    const TermId given = value_;
     value_ = TH_TRY(is_time ? terms_.retype(value_, Type()) : terms_.number(value_, call_.name));
     const TermId result = TH_TRY(interpolates         ? continuous(args)
                                  : is({"sum", "avg"}) ? total(is_time ? OfNone::null : sum_of_none)
                                                       : spread());
     if (!is_time) return result;
-    return terms_.retype(TH_TRY(terms_.to_exact(result, 0)), type.kind == Kind::date ? terms_.local_type() : type);
+    const TermId time_us = TH_TRY(terms_.to_exact(result, 0));
+    if (type.kind == Kind::interval) return as_interval_like(terms_, time_us, given);
+    return terms_.retype(time_us, type.kind == Kind::date ? kLocalTime : type);
   }
 
   Result<TermId> total(OfNone sum_of_none) {
@@ -338,6 +342,7 @@ Result<> check_order(const Terms& terms, TermId id) {
 
 Result<TermId> storable(const Terms& terms, TermId id) {
   if (terms.constant_at(id).value_or(Constant()).months != 0) return months_only_as_constants();
+  if (terms.is_infinite(id)) return infinity_only_as_a_bound();
   return id;
 }
 

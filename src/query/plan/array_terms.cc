@@ -2,6 +2,7 @@
 
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
+#include "query/plan/interval_days.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -97,8 +98,11 @@ Result<TermId> row_key(const Invocation& call) {
 }
 
 Result<TermId> join(const Invocation& call) {
-  return call.terms.call(Function::join_elements, {TH_TRY(as_array(call.terms, call.args[0], call.name)), call.args[1]},
-                         call.name);
+  Terms& terms = call.terms;
+  TermId array = TH_TRY(as_array(terms, call.args[0], call.name));
+  if (terms.type(array) == array_of(kInstant) && terms.has_zone())
+    array = TH_TRY(terms.convert(array, array_of(kText), call.name));
+  return terms.call(Function::join_elements, {array, call.args[1]}, call.name);
 }
 
 template <Function Called>
@@ -179,7 +183,11 @@ Result<TermId> element_at(Terms& terms, TermId array, TermId place) {
   const TermId is_there = TH_TRY(terms.call(Function::has_element, {array, place}, kWhat));
   const TermId text = TH_TRY(
       terms.choose(is_there, TH_TRY(terms.call(Function::element, {array, place}, kWhat)), TH_TRY(terms.null())));
-  return type == kText ? text : terms.call(Function::from_text, {text}, kWhat, {.type = type});
+  if (type == kText) return text;
+  const TermId value = TH_TRY(terms.call(Function::from_text, {text}, kWhat, {.type = type}));
+  // An array has only the lengths of intervals.
+  if (type.kind != Kind::interval || !terms.has_zone()) return value;
+  return as_interval(terms, TH_TRY(terms.retype(value, Type())), std::nullopt);
 }
 
 Result<TermId> subscript(Terms& terms, TermId array, TermId index) {

@@ -246,6 +246,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
         written.push_back({TH_TRY(item ? spell_item(*item) : spell(select_.groups[at], items_.size())), key});
       if (!contains(block_.keys, key)) block_.keys.push_back(TH_TRY(storable(terms_, key)));
     }
+    for (const TermId key : block_.keys) terms_.note_key(key);
     context_.walk(block_.keys, [this](TermId id) { return parts_of_keys_.insert(id).second; });
     if (has_sets) sets_ = TH_TRY(GroupingSets::apply(context_, block_, written, select_.sets));
     return {};
@@ -267,8 +268,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       if (item.value == nullptr) {
         block_.outputs.push_back({item.column.name, term, item.column.declared});
       } else if (context_.surroundings.session() != nullptr) {
-        block_.outputs.push_back({item.alias.empty() ? postgres_name_of(*item.value) : item.alias, term,
-                                  TH_TRY(declared_type(*item.value, term, {.aliases = at - 1}))});
+        block_.outputs.push_back(
+            {item.alias.empty() ? postgres_name_of(*item.value) : item.alias, term, declared_type(*item.value)});
       } else {
         block_.outputs.push_back({item.alias.empty() ? name_for(*item.value).value_or(fmt::format("column{}", at))
                                                      : context_.text.as_written(item.alias),
@@ -278,13 +279,10 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     return {};
   }
 
-  Result<Oid> declared_type(const Syntax& value, TermId term, Place place) {
+  Oid declared_type(const Syntax& value) {
     const Scope::Name* const column =
         value.kind == Form::column ? scope_.find(value).value_or(Scope::Found()).column : nullptr;
-    if (column != nullptr && column->declared != 0) return column->declared;
-    if (terms_.type(term).kind != Kind::time) return declared_type_of(value, Clock::unknown);
-    return declared_type_of(value,
-                            TH_TRY(context_.clocks.of(value, [&](const Syntax& part) { return bind(part, place); })));
+    return column != nullptr ? column->declared : declared_type_of(value);
   }
 
   Result<> bind_having() {
@@ -351,7 +349,10 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   Result<std::optional<std::size_t>> ordinal(const Syntax& value, std::string_view clause) {
     const Syntax* bare = &value;
     while (bare->kind == Form::sign && bare->args.size() == 1) bare = bare->args.data();
-    if (bare->kind != Form::literal) return std::nullopt;
+    // For PostgreSQL's clients, a parameter is only a value.
+    if (bare->kind != Form::literal ||
+        (context_.surroundings.session() != nullptr && context_.text.is_given(bare->number)))
+      return std::nullopt;
     const Result<std::int64_t> number = whole_number(terms_, TH_TRY(bind(value, {})), std::ssize(items_), clause);
     if (bare == &value && number.value_or(0) > 0) return *number - 1;
     return bad_sql("a constant in {} must be the number of a column, from 1 to {}, without a sign", clause,
@@ -413,8 +414,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
         call.name == "count" && !call.distinct && !call.args.empty() && call.args[0].kind == Form::star;
     std::vector<TermId> args = TH_TRY(bind_all(std::span(call.args).subspan(counts_rows ? 1 : 0), within));
     if (counts_rows) args.insert(args.begin(), TH_TRY(scope_.mark_of_rows(call.args[0].owner)));
-    if (call.name == "string_agg" && !args.empty())
-      args[0] = TH_TRY(bind_as_texts(std::span(call.args).first(1), within))[0];
+    if (call.name == "string_agg" && !args.empty()) args[0] = TH_TRY(to_text(terms_, args[0]));
     for (const SortClause& sort : call.sorts) args.push_back(TH_TRY(bind(sort.value, within)));
     // It would be an aggregate of that outer SELECT.
     if (scope_.uses().own == before.own && scope_.uses().outer != before.outer)
@@ -519,7 +519,9 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     const Context::Input input{.owner = owner_,
                                .origin = picks ? context_.input_of(aggregate.term).origin : nullptr,
                                .bits = bits_of(aggregate.fold, context_.bits_of(aggregate.term))};
-    return block_.aggregates.emplace_back(aggregate, TH_TRY(context_.add_input(std::move(result), input))).result;
+    const TermId id = TH_TRY(context_.add_input(std::move(result), input));
+    terms_.note_origin(terms_[id], aggregate.term);
+    return block_.aggregates.emplace_back(aggregate, id).result;
   }
 
   const Select& select_;

@@ -8,36 +8,6 @@ namespace {
 // Each use of an alias reads its expression again, with its lists. This many nodes and literals take about 20 ms.
 constexpr std::size_t kMostVisits = 400'000;
 
-int bits_from(const Terms& terms, const Term& term, std::span<const int> bits) {
-  const auto arg = [&](std::size_t place) { return bits[term.args[place]]; };
-  if (term.type.is_time() || term.type.kind == Kind::interval) return 64;
-  switch (term.op) {
-    case Op::call:
-      if (!is_call(term, Function::whole_quotient)) return is_call(term, Function::from_text) ? 128 : 64;
-      return terms[term.args[1]].op == Op::constant ? std::clamp(arg(0) - arg(1) + 3, 2, arg(0) + 1) : arg(0) + 1;
-    case Op::constant:
-      return term.low.value() != term.low.low ? 128
-                                              : 1 + std::bit_width<std::uint64_t>(term.low.low ^ term.low.low >> 63);
-    case Op::null:
-      return 1;
-    case Op::part_of_time:
-      return 32;
-    case Op::add:
-    case Op::subtract:
-      return std::max(arg(0), arg(1)) + 1;
-    case Op::multiply:
-      return terms[term.args[1]].op == Op::constant && terms[term.args[1]].low.value() == 1 ? arg(0) : arg(0) + arg(1);
-    case Op::remainder:
-      return std::min(arg(0), arg(1));
-    case Op::coalesce:
-      return std::max(arg(0), arg(1));
-    case Op::choose:
-      return std::max(arg(1), arg(2));
-    default:
-      return term.type.kind == Kind::boolean ? 2 : 128;
-  }
-}
-
 }  // namespace
 
 Result<Owner> Context::new_owner() {
@@ -79,7 +49,7 @@ int Context::bits_of(TermId id) {
   for (auto next = static_cast<TermId>(bits_by_term_.size()); next <= id; ++next) {
     const bool is_input = terms[next].op == Op::input || terms[next].op == Op::aggregate;
     bits_by_term_.push_back(
-        std::min(is_input ? input_of(next).bits : bits_from(terms, terms[next], bits_by_term_), 128));
+        std::min(is_input ? input_of(next).bits : query::bits_of(terms[next], terms.all(), bits_by_term_), 128));
   }
   return bits_by_term_[id];
 }
@@ -92,6 +62,19 @@ Result<TermId> Context::rewrite(TermId id, std::map<TermId, TermId>& replaced) {
   for (TermId& arg : term.args) arg = TH_TRY(rewrite(arg, replaced));
   const TermId rewritten = TH_TRY(terms.add(std::move(term)));
   return replaced[id] = rewritten;
+}
+
+Result<Constant> Context::constant_at(std::uint32_t number, const Literal& literal) {
+  return terms.placeholders().use(TH_TRY(constant_of(literal)), number);
+}
+
+Result<std::optional<Constant>> Context::compute(absl::FunctionRef<Result<TermId>()> make) {
+  const std::size_t known = terms.all().size();
+  std::optional<Constant> constant = terms.constant_at(TH_TRY(make()));
+  terms.forget_after(known);
+  owners_by_term_.resize(std::min(owners_by_term_.size(), known));
+  bits_by_term_.resize(std::min(bits_by_term_.size(), known));
+  return constant;
 }
 
 Result<> Context::visit(std::size_t cost) {

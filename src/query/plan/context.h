@@ -1,10 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <bitset>
 #include <set>
 
 #include "query/catalog/objects.h"
-#include "query/plan/clocks.h"
 #include "query/plan/terms.h"
 #include "query/run/memory_table.h"
 #include "query/run/tree.h"
@@ -117,6 +118,12 @@ class Surroundings {
   virtual const Relation* rows_of(const Tree& tree) = 0;
 };
 
+enum class Purpose : std::uint8_t {
+  run,
+  describe,        // Parameters and subqueries have only their types. See some_value().
+  type_parameters  // Likewise, and an integer that is a `numeric` in PostgreSQL has all bits.
+};
+
 // The terms of a whole statement, and what their inputs stand for. One thread.
 class Context {
  public:
@@ -129,8 +136,14 @@ class Context {
     int bits = 128;       // That its values fit, if they are integers.
   };
 
-  Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level, absl::TimeZone zone)
-      : text(text), surroundings(surroundings), now_us(now_us), level(level), terms(level, zone, now_us) {}
+  Context(const Lifted& text, Surroundings& surroundings, std::int64_t now_us, Level level, absl::TimeZone zone,
+          Purpose purpose)
+      : text(text),
+        surroundings(surroundings),
+        now_us(now_us),
+        level(level),
+        purpose(purpose),
+        terms(level, zone, now_us, surroundings.session() != nullptr ? kInstant : kLocalTime) {}
 
   Result<Owner> new_owner();
   Owner next_owner() const { return owners_; }
@@ -181,6 +194,11 @@ class Context {
   // The term with others in the place of some, which have their types.
   Result<TermId> rewrite(TermId id, std::map<TermId, TermId>& replaced);
 
+  // Of one of the literals that have this number in the text.
+  Result<Constant> constant_at(std::uint32_t number, const Literal& literal);
+  // The constant that `make` comes to, if any. No term of its making is kept.
+  Result<std::optional<Constant>> compute(absl::FunctionRef<Result<TermId>()> make);
+
   // Bounds the work on a statement whose aliases, lists and names from WITH are written out.
   Result<> visit(std::size_t cost);
 
@@ -188,14 +206,12 @@ class Context {
   Surroundings& surroundings;
   const std::int64_t now_us;
   const Level level;
+  const Purpose purpose;
   Terms terms;
-  Clocks clocks{*this};
   std::map<TermId, Lookup> lookups;
   std::map<TermId, WindowTerm> windows;
   std::map<Owner, Flow> domains;                           // Once the rows that give them are planned.
   std::map<std::uint32_t, std::vector<StepColumn>> steps;  // By recursion.
-  std::map<std::uint32_t, Oid> cast_parameters;            // Placeholders that are cast to arrays.
-  std::set<std::uint32_t> short_parameters;                // Placeholders beside an integer of 32 bits.
   bool is_in_lookup = false;                               // See StagePlan::is_looked_up.
   int depth = 0;
 

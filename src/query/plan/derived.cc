@@ -39,6 +39,7 @@ void add_column(Context& context, Source& source, std::span<const Block> branche
     if (context.input_of(id).origin != input.origin) input.origin = nullptr;
   }
   source.columns.push_back(context.numbered({Op::input, context.terms.type(first), nullable}, input));
+  for (const Block& branch : branches) context.terms.note_origin(source.columns.back(), branch.outputs[column].term);
 }
 
 // The source's columns that the terms rest on.

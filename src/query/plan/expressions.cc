@@ -16,6 +16,18 @@ using Names = std::initializer_list<std::string_view>;
 
 constexpr std::size_t kVisitsOfANode = 50;
 
+// Whether PostgreSQL gives it a type with fractions, whatever its arguments.
+bool may_have_fraction(const Syntax& value) {
+  if (value.kind == Form::cast) return value.name == "numeric";
+  return value.kind == Form::function &&
+         contains(Names{"round", "trunc", "floor", "ceil", "ceiling", "sign", "div", "extract", "date_part"},
+                  value.name);
+}
+
+int bits_of_cast(std::string_view type) {
+  return type == "int2" ? 16 : type == "int4" ? 32 : type == "int8" || type == "oid" ? 64 : 128;
+}
+
 }  // namespace
 
 Result<TermId> ExpressionBinder::bind(const Syntax& value, Place place) {
@@ -25,6 +37,8 @@ Result<TermId> ExpressionBinder::bind(const Syntax& value, Place place) {
   const int depth = context_.depth++;
   Result<TermId> term = bind_by_kind(value, place);
   context_.depth = depth;
+  if (term && context_.purpose == Purpose::type_parameters && terms_.type(*term) == Type() && may_have_fraction(value))
+    return terms_.arithmetic('*', *term, TH_TRY(terms_.constant(some_value(Type(), 128))));
   return term;
 }
 
@@ -127,57 +141,58 @@ Result<TermId> ExpressionBinder::bind_function(const Syntax& call, Place place) 
     return bind({Form::function, "part_of_age", {call.args[0], call.args[1].args[0], call.args[1].args[1]}}, place);
   if (is_series(call.name)) return bind_series_call(call);
   const bool takes_texts = contains(Names{"concat", "concat_ws", "format", "quote_literal"}, call.name);
-  const std::vector<TermId> args = TH_TRY(takes_texts ? bind_as_texts(call.args, place) : bind_all(call.args, place));
+  std::vector<TermId> args = TH_TRY(bind_all(call.args, place));
+  if (takes_texts) args = TH_TRY(as_texts(std::move(args)));
   if (const std::optional<TermId> term = TH_TRY(call_catalog_function(context_, call.name, args))) return *term;
-  if (call.name != "timezone" || args.size() != 2) return call_function(terms_, call.name, args, context_.now_us);
-  const bool is_instant = TH_TRY(clock_of(call.args[1], place, "AT TIME ZONE")) == Clock::instant;
-  return call_function(terms_, is_instant ? "to_local_time" : "from_local_time", args, context_.now_us);
+  return call_function(terms_, call.name, args, context_.now_us);
 }
 
-Result<Clock> ExpressionBinder::clock_of(const Syntax& time, Place place, std::string_view what) {
-  const Clock clock = TH_TRY(context_.clocks.of(time, [&](const Syntax& part) { return bind(part, place); }));
-  if (clock != Clock::unknown) return clock;
-  return bad_sql("for {}, cast the time to timestamptz if it is an instant, or to timestamp if it is local", what);
-}
-
-Result<std::vector<TermId>> ExpressionBinder::bind_as_texts(std::span<const Syntax> values, Place place) {
-  std::vector<TermId> texts;
-  for (const Syntax& value : values) texts.push_back(TH_TRY(as_text(value, TH_TRY(bind(value, place)), place)));
-  return texts;
-}
-
-Result<TermId> ExpressionBinder::as_text(const Syntax& value, TermId id, Place place) {
-  const bool is_time = terms_.type(id).kind == Kind::time;
-  return to_text(terms_, id, is_time && TH_TRY(clock_of(value, place, "its text")) == Clock::instant);
+Result<std::vector<TermId>> ExpressionBinder::as_texts(std::vector<TermId> ids) {
+  for (TermId& id : ids) id = TH_TRY(to_text(terms_, id));
+  return ids;
 }
 
 Result<TermId> ExpressionBinder::bind_cast(const Syntax& value, Place place) {
   if (value.is_array) return bind_array_cast(value, place);
-  if (contains(Names{"text", "varchar", "name", "char", "bpchar"}, value.name)) {
-    const TermId text = TH_TRY(bind_as_texts(std::span(value.args).first(1), place))[0];
-    const bool is_one = value.name == "char" || !value.owner.empty();
-    if (value.args.size() == 1 && !is_one) return text;
-    return terms_.call(Function::left, {text, TH_TRY(is_one ? terms_.integer(1) : bind(value.args[1], place))},
-                       "a cast to varchar");
-  }
   // It may have more digits than an exact number.
   if (const std::span<const Literal> number = context_.text.literals_of(value.args[0].number);
       value.name == "float8" && number.size() == 1 && number[0].text.size() > kMostDigits)
     return terms_.constant(TH_TRY(read_as({kText, 0, number[0].text}, Kind::real)));
-  std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
+  return apply_cast(value, TH_TRY(bind_all(value.args, place)));
+}
+
+// A client is asked for the very type to which it casts a parameter.
+void ExpressionBinder::note_cast(const Syntax& value, const Constant& subject, Type type) {
+  const auto* const named = std::ranges::find(kPgTypes, value.name, &PgType::name);
+  if (named != kPgTypes.end())
+    terms_.placeholders().note_type(subject, type, is_array(type) ? named->array : named->oid);
+}
+
+Result<TermId> ExpressionBinder::apply_cast(const Syntax& value, std::vector<TermId> args) {
+  if (contains(Names{"text", "varchar", "name", "char", "bpchar"}, value.name)) {
+    const TermId text = TH_TRY(to_text(terms_, args[0]));
+    const bool is_one = value.name == "char" || !value.owner.empty();
+    if (args.size() == 1 && !is_one) return text;
+    return terms_.call(Function::left, {text, is_one ? TH_TRY(terms_.integer(1)) : args[1]}, "a cast to varchar");
+  }
   if (value.name.starts_with("reg")) return object_name(context_, value.name, args[0]);
   args[0] = TH_TRY(object_number(context_, args[0]));
   if (!value.owner.empty()) return interval_of(args[0], value.owner);
-  const TermId id = TH_TRY(cast(terms_, value.name, args));
-  context_.clocks.note_cast(id, value.name);
-  return id;
+  if (terms_.is_unknown(args[0])) {
+    const Constant subject = terms_.constant_at(args[0]).value_or(Constant());
+    args[0] = TH_TRY(terms_.constant(some_value(subject.type, subject.bits)));
+    const TermId id = TH_TRY(cast(terms_, value.name, args));
+    note_cast(value, subject, terms_.type(id));
+    return terms_.constant(some_value(terms_.type(id), bits_of_cast(value.name)));
+  }
+  return cast(terms_, value.name, args);
 }
 
 Result<Constant> ExpressionBinder::literal_at(const Syntax& value) {
   const std::span<const Literal> literals = context_.text.literals_of(value.number);
   if (literals.size() != 1) return bad_sql("a list can only follow a value and IN or = ANY");
   TH_TRY(context_.visit(literals[0].text.size() / 64));
-  return constant_of(literals[0]);
+  return context_.constant_at(value.number, literals[0]);
 }
 
 // No term can hold the product, so it is bound together with the time that it is added to.
@@ -204,17 +219,14 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
     return bind_chain(value.kind == Form::all ? Op::all : Op::any, value.args, place);
   if (value.kind == Form::cast) return bind_cast(value, place);
   if (const std::optional<TermId> shifted = TH_TRY(bind_multiple_of_months(value, place))) return *shifted;
+  if (value.kind == Form::array) return make_array(terms_, TH_TRY(bind_elements(value.args, place)));
   const std::vector<TermId> args = TH_TRY(bind_all(value.args, place));
   if (value.kind == Form::sign && value.name == "||") {
     if (std::ranges::any_of(args, [this](TermId id) { return is_array(terms_.type(id)); }))
       return call_function(terms_, "array_cat", args, context_.now_us);
-    std::vector<TermId> texts;
-    for (std::size_t at = 0; at < args.size(); ++at) texts.push_back(TH_TRY(as_text(value.args[at], args[at], place)));
-    return bind_sign(value.name, texts);
+    return bind_sign(value.name, TH_TRY(as_texts(args)));
   }
   switch (value.kind) {
-    case Form::array:
-      return make_array(terms_, args);
     case Form::subscript:
       return args.size() == 2 ? subscript(terms_, args[0], args[1]) : call_function(terms_, "array_slice", args, 0);
     case Form::field:
@@ -263,10 +275,6 @@ Result<TermId> ExpressionBinder::bind_sign(const std::string& sign, std::vector<
   }
   if (std::ranges::any_of(args, [this](TermId id) { return terms_.type(id).is_number(); })) {
     for (TermId& arg : args) arg = TH_TRY(object_number(context_, arg));
-  }
-  if (std::ranges::any_of(args, [this](TermId id) { return context_.input_of(id).bits <= 32; })) {
-    for (const TermId arg : args)
-      context_.short_parameters.insert(terms_.constant_at(arg).value_or(Constant()).parameter);
   }
   if (args.size() == 1 && sign == "+") return terms_.number(args[0], sign);
   if (args.size() == 1 && sign == "-") return terms_.opposite(args[0]);

@@ -44,8 +44,6 @@ class ExpressionBinder {
   virtual Result<TermId> grouped(TermId id) = 0;
   virtual bool is_part_of_key(TermId id) const = 0;
 
-  Result<std::vector<TermId>> bind_as_texts(std::span<const Syntax> values, Place place);
-
   Context& context_;
   Terms& terms_;
 
@@ -58,8 +56,12 @@ class ExpressionBinder {
   Result<TermId> bind_by_kind(const Syntax& value, Place place);
   Result<TermId> bind_in(const Syntax& value, Place place);
   Result<TermId> is_among(TermId subject, std::vector<Constant> items, std::span<const TermId> others);
-  Result<Items> bind_items(const Syntax& array, Type subject, Place place);
+  Result<Items> bind_items(const Syntax& array, TermId subject_id, Place place);
   Result<TermId> bind_quantified(const Syntax& value, Place place);
+  Result<std::optional<std::vector<Constant>>> listed_constants(const Syntax& value, bool is_array, Type subject,
+                                                                Place place);
+  Result<std::vector<Constant>> cast_each(const Syntax& cast, std::vector<Constant> items, Place place);
+  Result<std::vector<TermId>> bind_elements(std::span<const Syntax> items, Place place);
   Result<TermId> bind_list(const Syntax& value);
   Result<TermId> bind_array_cast(const Syntax& value, Place place);
   Result<TermId> bind_field(const std::string& name, TermId record);
@@ -73,9 +75,11 @@ class ExpressionBinder {
   Result<Constant> literal_at(const Syntax& value);
   Result<std::optional<TermId>> bind_multiple_of_months(const Syntax& value, Place place);
   Result<TermId> bind_other(const Syntax& value, Place place);
-  Result<TermId> as_text(const Syntax& value, TermId id, Place place);
-  Result<Clock> clock_of(const Syntax& time, Place place, std::string_view what);
+  Result<std::vector<TermId>> as_texts(std::vector<TermId> ids);
   Result<TermId> bind_cast(const Syntax& value, Place place);
+  // `args` are the value, and the arguments of the type.
+  Result<TermId> apply_cast(const Syntax& value, std::vector<TermId> args);
+  void note_cast(const Syntax& value, const Constant& subject, Type type);
   Result<TermId> bind_word(const std::string& word);
   Result<TermId> bind_sign(const std::string& sign, std::vector<TermId> args);
   Result<TermId> interval_of(TermId count, const std::string& unit);

@@ -2,8 +2,12 @@
 
 #include <algorithm>
 
+#include "query/run/calls.h"
+
 namespace th::query {
 namespace {
+
+bool is_known(const Term& term) { return term.op == Op::constant && term.list.empty(); }
 
 bool is_zero_test(const Term& test, TermId subject) {
   return test.op == Op::within && test.args[0] == subject && test.low.value() == 0 && test.high.value() == 0;
@@ -51,6 +55,37 @@ Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Fa
                        (keeps_non_zero && all(values, &Facts::is_never_zero)),
       .decimals = decimals_of(term, values, facts),
   };
+}
+
+int bits_of(const Term& term, std::span<const Term> terms, std::span<const int> bits) {
+  const auto arg = [&](std::size_t place) { return bits[term.args[place]]; };
+  if (term.type.is_time() || term.type.kind == Kind::interval) return 64;
+  switch (term.op) {
+    case Op::call:
+      if (!is_call(term, Function::whole_quotient)) return is_call(term, Function::from_text) ? 128 : 64;
+      return is_known(terms[term.args[1]]) ? std::clamp(arg(0) - arg(1) + 3, 2, arg(0) + 1) : arg(0) + 1;
+    case Op::constant:
+      if (!term.list.empty()) return static_cast<int>(term.list.back());
+      return term.low.value() != term.low.low ? 128
+                                              : 1 + std::bit_width<std::uint64_t>(term.low.low ^ term.low.low >> 63);
+    case Op::null:
+      return 1;
+    case Op::part_of_time:
+      return 32;
+    case Op::add:
+    case Op::subtract:
+      return std::max(arg(0), arg(1)) + 1;
+    case Op::multiply:
+      return is_known(terms[term.args[1]]) && terms[term.args[1]].low.value() == 1 ? arg(0) : arg(0) + arg(1);
+    case Op::remainder:
+      return std::min(arg(0), arg(1));
+    case Op::coalesce:
+      return std::max(arg(0), arg(1));
+    case Op::choose:
+      return std::max(arg(1), arg(2));
+    default:
+      return term.type.kind == Kind::boolean ? 2 : 128;
+  }
 }
 
 }  // namespace th::query

@@ -18,5 +18,7 @@ struct Facts {
 
 // `facts` are those of `terms`, which have the term's arguments.
 Facts facts_of(const Term& term, std::span<const Term> terms, std::span<const Facts> facts);
+// A bound for the values of an integer that is no input or aggregate, with its sign. `bits` are those of `terms`.
+int bits_of(const Term& term, std::span<const Term> terms, std::span<const int> bits);
 
 }  // namespace th::query

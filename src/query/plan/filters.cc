@@ -45,15 +45,24 @@ Filters prefix_filters(const Column& column, std::string_view pattern) {
   return {{column.name, ge, std::vector{prefix}}, {column.name, lt, std::vector{after}}};
 }
 
+// In UTC, an instant and its local time have one cell.
+TermId without_casts_of_times(const Terms& terms, TermId id) {
+  while (terms[id].op == Op::multiply && terms.type(id).is_time() && terms.type(terms[id].args[0]).is_time() &&
+         terms.constant_at(terms[id].args[1]).value_or(Constant()).value == 1)
+    id = terms[id].args[0];
+  return id;
+}
+
 // A range of buckets as one of their times, so that `ts::date = '2026-01-31'` is a window.
 Term without_buckets(const Terms& terms, Term test) {
+  if (!test.args.empty()) test.args[0] = without_casts_of_times(terms, test.args[0]);
   while (test.op == Op::within && terms[test.args[0]].op == Op::bucket) {
     const Term& bucket = terms[test.args[0]];
     const Int128 step = bucket.low.low;
     const auto next_start = [&](Int128 time) {
       return bucket.high.low + (floor_divide(time - bucket.high.low, step) + 1) * step;
     };
-    test.args = bucket.args;
+    test.args = {without_casts_of_times(terms, bucket.args[0])};
     test.low = abi::Wide::of(next_start(test.low.value() - 1));
     test.high = abi::Wide::of(next_start(test.high.value()) - 1);
   }

@@ -52,8 +52,9 @@ constexpr std::array kChoices{Builtin{"num_nulls num_nonnulls", 1, SIZE_MAX, cou
 // Any other value stays as it is, and a quoted constant is read where it is converted.
 Result<TermId> parsed(Terms& terms, TermId id, Type type, std::string_view what) {
   if (terms.type(id).kind != Kind::text || terms[id].op == Op::constant) return id;
-  if (type.kind == Kind::time && terms.has_zone()) return unsupported("a cast of strings to timestamptz outside UTC");
-  return terms.call(Function::from_text, {id}, what, {.type = type});
+  if (type != kInstant) return terms.call(Function::from_text, {id}, what, {.type = type});
+  TH_TRY(terms.check_hosts_know_zones(id, what));
+  return terms.call(Function::from_text, {id}, what, {.type = type, .list = terms.transitions()});
 }
 
 // Its size is not checked: the value stays exact.
@@ -72,6 +73,7 @@ Result<TermId> cast_to_exact(Terms& terms, TermId id, std::optional<std::int64_t
 
 Result<std::int64_t> whole_number(const Terms& terms, TermId id, std::int64_t most, std::string_view what) {
   const Constant constant = terms.read(terms.constant_at(id).value_or(Constant()), Type()).value_or(Constant());
+  if (constant.is_unknown() && constant.type.is_number()) return 1;
   const Int128 value = constant.value.value_or(-1);
   if (constant.type != Type() || value < 0 || value > most)
     return bad_sql("{} must be a whole number from 0 to {}", what, most);
@@ -80,7 +82,10 @@ Result<std::int64_t> whole_number(const Terms& terms, TermId id, std::int64_t mo
 
 Result<std::string> text_at(const Terms& terms, TermId id, std::string_view what, std::string_view sample) {
   const Constant constant = terms.constant_at(id).value_or(Constant());
-  if (constant.parameter != 0) return std::string(sample);
+  if (constant.is_unknown() && constant.type.kind == Kind::text) {
+    std::ignore = TH_TRY(terms.read(constant, kText));
+    return std::string(sample);
+  }
   if (constant.type.kind != Kind::text || !constant.value) return bad_sql("{} must be a string in quotes", what);
   return constant.text;
 }
@@ -116,7 +121,7 @@ Result<TermId> cast(Terms& terms, const std::string& type, Args args) {
   if (is({"time"})) return time_of_day(terms, TH_TRY(parsed(terms, args[0], {Kind::time_of_day}, what)));
   const Type wanted{is({"float8", "double"}) ? Kind::real
                     : is({"timestamptz"})    ? Kind::time
-                    : is({"timestamp"})      ? terms.local_type().kind
+                    : is({"timestamp"})      ? Kind::local_time
                     : is({"interval"})       ? Kind::interval
                     : is({"bool"})           ? Kind::boolean
                                              : Kind::unknown};
@@ -126,10 +131,12 @@ Result<TermId> cast(Terms& terms, const std::string& type, Args args) {
   return terms.convert(TH_TRY(parsed(terms, args[0], wanted, what)), wanted, what);
 }
 
-Result<TermId> to_text(Terms& terms, TermId id, bool is_instant) {
+Result<TermId> to_text(Terms& terms, TermId id) {
   constexpr std::string_view kWhat = "a cast to text";
   const Kind kind = terms.type(id).kind;
   if (terms.type(id) == kText || kind == Kind::unknown) return terms.convert(id, kText, kWhat);
+  const bool is_instant = kind == Kind::time;
+  if (terms.type(id) == array_of(kInstant) && terms.has_zone()) id = TH_TRY(terms.convert(id, array_of(kText), kWhat));
   if (kind == Kind::text) return terms.call(Function::relabel, {id}, kWhat, {.type = kText});
   return terms.call(Function::to_text, {id}, kWhat,
                     {.high = {is_instant ? 1 : 0}, .list = is_instant ? terms.transitions() : Transitions()});

@@ -18,7 +18,7 @@ Result<TermId> text_constant(Terms& terms, std::string value);
 Result<TermId> concatenated(Terms& terms, std::span<const TermId> parts);
 
 // As a cast does. An instant ends with its offset.
-Result<TermId> to_text(Terms& terms, TermId id, bool is_instant = false);
+Result<TermId> to_text(Terms& terms, TermId id);
 
 // The value of a constant that must be a whole number from 0 to `most`.
 Result<std::int64_t> whole_number(const Terms& terms, TermId id, std::int64_t most, std::string_view what);

@@ -57,8 +57,7 @@ std::string postgres_name_of(const Syntax& value) {
   return own_name_of(value).value_or(value.kind == Form::cast ? value.name : is_choice ? "case" : "?column?");
 }
 
-Oid declared_type_of(const Syntax& value, Clock clock) {
-  if (clock == Clock::local) return oid::kTimestamp;
+Oid declared_type_of(const Syntax& value) {
   if (value.kind != Form::cast || value.is_array) return 0;
   if (value.name == "float4") return oid::kFloat4;
   if (value.name == "int2" || value.name == "int4") return oid::kInt4;
@@ -69,8 +68,7 @@ Result<Heading> heading_of(Context& context, Block::Output& output) {
   using enum Heading::Sort;
   const Type type = context.terms.type(output.term);
   if (type.kind != Kind::exact) {
-    const bool is_narrower = (type.kind == Kind::time && output.declared == oid::kTimestamp) ||
-                             (type.kind == Kind::real && output.declared == oid::kFloat4);
+    const bool is_narrower = type.kind == Kind::real && output.declared == oid::kFloat4;
     Heading heading{.name = output.name, .sort = sort_of(type), .oid = is_narrower ? output.declared : oid_of(type)};
     if (const Type element = element_of(type); is_array(type))
       heading.array_type = Heading{"", sort_of(element), kWidestPrecision, element.scale}.type_name() + "[]";
@@ -89,6 +87,19 @@ Result<Heading> heading_of(Context& context, Block::Output& output) {
   if (output.declared == oid::kInt8 || (type.scale == 0 && bits <= 64 && output.declared == 0))
     return Heading{.name = output.name, .sort = int64, .oid = oid::kInt8};
   return Heading{output.name, decimal, kWidestPrecision, type.scale, oid::kNumeric};
+}
+
+// A driver may cut a fraction off to fit the type, so an integer is asked for only beside what PostgreSQL types as one.
+Oid oid_of(Context& context, const Placeholders::Found& parameter) {
+  const Type type = parameter.type.value_or(kText);
+  if (parameter.cast != 0) return parameter.cast;
+  if (type != Type() && type != array_of(Type())) return oid_of(type);
+  int bits = 0;
+  for (const TermId id : parameter.neighbours) {
+    if (const int own = context.bits_of(id); own > 64 || !context.terms.constant_at(id)) bits = std::max(bits, own);
+  }
+  if (bits > 64) return oid_of(type == Type() ? Terms::kAnyNumber : array_of(Terms::kAnyNumber));
+  return type == Type() && bits > 0 && bits <= 32 ? oid::kInt4 : oid_of(type);
 }
 
 }  // namespace th::query

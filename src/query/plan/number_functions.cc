@@ -43,6 +43,8 @@ Result<TermId> round(const Invocation& call) {
   const Constant given = call.args.size() == 1
                              ? Constant{Type(), 0}
                              : TH_TRY(terms.read(terms.constant_at(call.args[1]).value_or(Constant()), Type()));
+  if (given.is_unknown())
+    return terms.type(number).kind == Kind::real ? number : terms.constant(some_value(Terms::kAnyNumber));
   const Int128 digits = given.value.value_or(kUnbounded);
   if (given.type != Type() || digits > kMostDigits || digits < -Terms::kMostCellDigits) {
     return bad_sql("the digits of {} must be a whole number from -{} to {}", call.name, Terms::kMostCellDigits,
@@ -105,7 +107,8 @@ Result<TermId> width_bucket(const Invocation& call) {
   TH_TRY(terms.needs_upgrade(call.name));
   if (call.args.size() == 2) return bucket_by_bounds(call);
   if (call.args.size() == 3) return bad_sql("width_bucket cannot take 3 arguments");
-  const auto [value, low, high, count] = std::tuple(call.args[0], call.args[1], call.args[2], call.args[3]);
+  const auto [value, low, high, count] = std::tuple(call.args[0], TH_TRY(terms.number(call.args[1], call.name)),
+                                                    TH_TRY(terms.number(call.args[2], call.name)), call.args[3]);
   const std::int64_t buckets = TH_TRY(whole_number(terms, count, INT32_MAX, "the number of buckets"));
   if (buckets == 0 || terms.constant_at(TH_TRY(terms.compare("<", low, high))).value_or(Constant()).value != 1)
     return bad_sql("width_bucket takes constant bounds that ascend, and at least one bucket");

@@ -165,13 +165,15 @@ bool lists_rows(const Block& block) {
   });
 }
 
+Result<absl::TimeZone> zone_of(const Session* session) {
+  return find_zone(session != nullptr ? session->setting("TimeZone").value_or("") : "UTC");
+}
+
 }  // namespace
 
 Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level,
-                       std::uint64_t most_rows) {
-  const Session* const session = surroundings.session();
-  const absl::TimeZone zone = TH_TRY(find_zone(session != nullptr ? session->setting("TimeZone").value_or("") : "UTC"));
-  Context context(statement.text, surroundings, now_us, level, zone);
+                       std::uint64_t most_rows, Purpose purpose) {
+  Context context(statement.text, surroundings, now_us, level, TH_TRY(zone_of(surroundings.session())), purpose);
   Block block = TH_TRY(bind_select(context, *statement.parsed->select));
   block.limit = std::min(block.limit, most_rows);
   QueryPlan plan{.lists_rows = lists_rows(block)};
@@ -186,11 +188,18 @@ Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, s
     checked.push_back(output.term);
   }
   plan.tree = TH_TRY(project(context, TH_TRY(plan_block(context, std::move(block))), checked)).tree;
-  for (const auto [number, type] : context.terms.parameter_types())
-    plan.parameter_types[number] =
-        type == Type() && context.short_parameters.contains(number) ? oid::kInt4 : oid_of(type);
-  for (const auto [number, type] : context.cast_parameters) plan.parameter_types[number] = type;
   return plan;
+}
+
+Result<std::map<std::uint32_t, ParameterType>> type_parameters(const Statement& statement, Surroundings& surroundings,
+                                                               Level level) {
+  Context context(statement.text, surroundings, 0, level, TH_TRY(zone_of(surroundings.session())),
+                  Purpose::type_parameters);
+  std::ignore = bind_select(context, *statement.parsed->select);
+  std::map<std::uint32_t, ParameterType> types;
+  for (const auto& [number, found] : context.terms.placeholders().found())
+    types[number] = {oid_of(context, found), found.cast != 0};
+  return types;
 }
 
 Result<Flow> plan_block(Context& context, Block block) {

@@ -9,11 +9,18 @@ struct QueryPlan {
   Tree tree;
   std::vector<Heading> headings;
   bool lists_rows = false;
-  std::map<std::uint32_t, Oid> parameter_types;  // Of the placeholders whose places tell them.
 };
 
 Result<QueryPlan> plan(const Statement& statement, Surroundings& surroundings, std::int64_t now_us, Level level,
-                       std::uint64_t most_rows);
+                       std::uint64_t most_rows, Purpose purpose);
+
+struct ParameterType {
+  Oid oid = 0;
+  bool is_cast = false;  // The statement names it.
+};
+// Of the placeholders whose places tell them. What is wrong with the statement shows once it is planned with these.
+Result<std::map<std::uint32_t, ParameterType>> type_parameters(const Statement& statement, Surroundings& surroundings,
+                                                               Level level);
 
 // Its columns are the block's outputs.
 Result<Flow> plan_block(Context& context, Block block);

@@ -22,6 +22,15 @@ Result<TermId> as_type_of(Context& context, TermId first, TermId id) {
   return terms.retype(TH_TRY(terms.retype(id, {Kind::time})), Type());
 }
 
+// A `numeric` without a scale gains digits with the steps, so it is kept as a quotient.
+bool outgrows(const Terms& terms, const Select& start, std::size_t column, Type first, Type step) {
+  const Syntax* const value = column < start.items.size() ? &start.items[column].value : nullptr;
+  const bool is_cast = value != nullptr && value->kind == Syntax::Kind::cast;
+  const bool lacks_scale = is_cast ? value->name == "numeric" && value->args.size() == 1 : first.scale > 0;
+  return first.kind == Kind::exact && lacks_scale && terms.is_packed({Kind::quotient}) &&
+         (step.kind == Kind::quotient || (step.kind == Kind::exact && step.scale > first.scale));
+}
+
 // Each step goes on with the rows of its own binding.
 Result<> tie_to_binding(Context& context, Block& step, std::uint32_t recursion, const Domain& domain) {
   const auto last = std::ranges::find(step.sources, recursion, &Source::recursion);
@@ -45,6 +54,17 @@ Result<std::vector<Block>> bind_recursion(Context& context, const From& from, Ou
   if (is_dependent) columns.emplace_back();
   context.steps[from.recursion] = std::move(columns);
   Block step = TH_TRY(bind_select(context, *from.selects[1], outside));
+  for (std::size_t at = 0; at < std::min(start.outputs.size(), step.outputs.size());) {
+    Type& type = context.steps[from.recursion][at].type;
+    if (!outgrows(context.terms, *from.selects[0], at, type, context.terms.type(step.outputs[at].term))) {
+      ++at;
+      continue;
+    }
+    type = {Kind::quotient};
+    start.outputs[at].term = TH_TRY(context.terms.convert(start.outputs[at].term, type, "WITH RECURSIVE"));
+    step = TH_TRY(bind_select(context, *from.selects[1], outside));
+    at = 0;
+  }
   for (std::size_t at = 0; at < std::min(start.outputs.size(), step.outputs.size()); ++at)
     step.outputs[at].term = TH_TRY(as_type_of(context, start.outputs[at].term, step.outputs[at].term));
   if (is_dependent) TH_TRY(tie_to_binding(context, step, from.recursion, outside->domain().value_or(Domain())));

@@ -38,6 +38,7 @@ Result<TermId> Outside::find(const Syntax& name) {
     domain_->outer.push_back(outer);
     domain_->columns.push_back(
         TH_TRY(context_.add_input({Op::input, context_.terms.type(outer), context_.terms[outer].nullable}, input)));
+    context_.terms.note_origin(context_.terms[domain_->columns.back()], outer);
   }
   return domain_->columns[place];
 }

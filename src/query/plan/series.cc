@@ -30,11 +30,19 @@ Result<Range> range_of(Terms& terms, std::span<const TermId> args) {
   const Int128 length = range.fixed_step.value.value_or(0);
   if ((length == 0) == (range.fixed_step.months == 0) || range.fixed_step.type.is_float())
     return bad_sql("the step of {} must be an exact constant other than zero, either of months or without any", kWhat);
-  const bool is_local = terms.type(args[0]) == terms.local_type() && terms.type(args[1]) != Type{Kind::time};
-  range.type = is_local ? terms.local_type() : Type{Kind::time};
+  const auto has_end = [&](Type type) { return terms.type(args[0]) == type || terms.type(args[1]) == type; };
+  range.type = has_end(kInstant)       ? kInstant
+               : has_end(kLocalTime)   ? kLocalTime
+               : has_end({Kind::date}) ? terms.type_for_dates()
+                                       : kInstant;
+  const bool follows_calendar = terms.has_zone() && (range.fixed_step.months != 0 || range.fixed_step.days != 0);
+  if (follows_calendar && range.type == kInstant && length != Int128{range.fixed_step.days} * kDayUs &&
+      !range.fixed_step.is_unknown())
+    return unsupported("outside UTC, a series of instants whose step has both days and hours (give it in hours)");
   const auto end_at = [&](TermId id) -> Result<TermId> {
     if (!is_of_times) return terms.number(TH_TRY(terms.reread(id, Type())), kWhat);
-    return terms.convert(id, length % kDayUs == 0 ? terms.local_type() : range.type, kWhat);
+    const TermId time = TH_TRY(terms.reread(id, range.type));
+    return terms.convert(time, follows_calendar ? kLocalTime : range.type, kWhat);
   };
   range.first = TH_TRY(end_at(args[0]));
   range.last = TH_TRY(end_at(args[1]));
@@ -58,13 +66,15 @@ Result<TermId> months_size(Terms& terms, const Range& range) {
     return call_function(terms, function, args, 0);
   };
   const TermId day = TH_TRY(of("day", {range.first}));
-  const bool is_start = terms[range.first].op == Op::month_bucket;
-  if (range.fixed_step.months < 0 || (!is_start && terms.constant_at(day).value_or(Constant{.value = 31}).value > 28))
-    return unsupported("a series of months that descends, or may start after the 28th day,");
+  const TermId slips = TH_TRY(terms.within(day, 29, kUnbounded));
+  if (const Constant known = terms.constant_at(slips).value_or(Constant()); known.value == 1 && !known.is_unknown())
+    return unsupported("a series of months that starts after the 28th day");
   const TermId months = TH_TRY(of("date_diff", {TH_TRY(text_constant(terms, "month")), range.first, range.last}));
   const TermId steps = TH_TRY(of("div", {months, TH_TRY(terms.integer(range.fixed_step.months))}));
-  const TermId reaches = TH_TRY(terms.compare("<=", TH_TRY(after_steps(terms, range, steps)), range.last));
-  return terms.arithmetic('+', steps, TH_TRY(terms.retype(reaches, Type())));
+  const TermId last = TH_TRY(after_steps(terms, range, steps));
+  const TermId reaches = TH_TRY(terms.compare(range.fixed_step.months > 0 ? "<=" : ">=", last, range.last));
+  const TermId size = TH_TRY(terms.arithmetic('+', steps, TH_TRY(terms.retype(reaches, Type()))));
+  return terms.choose(slips, TH_TRY(terms.failure(Type())), size);
 }
 
 Result<TermId> range_size(Terms& terms, const Range& range) {

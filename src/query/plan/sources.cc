@@ -128,11 +128,14 @@ class SourceBinder {
       return name_columns(from, std::move(names));
     }
     for (const Column& column : table.schema->columns) {
+      const bool is_numeric = column.type == ColumnType::decimal && context_.purpose == Purpose::type_parameters;
       add_column(column.name, type_of(column.type, column.scale), column.nullable,
                  {.stored = &column,
                   .origin = &column,
                   .is_partition_key = column.id == table.schema->partition_by,
-                  .bits = column.type == ColumnType::int32 ? 32 : 64});
+                  .bits = column.type == ColumnType::int32 ? 32
+                          : is_numeric                     ? 128
+                                                           : 64});
     }
     return name_columns(from, std::move(names), table.schema);
   }

@@ -4,6 +4,7 @@
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/plan/host_joins.h"
+#include "query/plan/interval_days.h"
 #include "query/plan/planner.h"
 #include "query/run/join.h"
 #include "query/sql/refusal.h"
@@ -256,13 +257,16 @@ class Subquery {
   }
 
   Result<TermId> as_constant(std::uint64_t most_rows) {
-    const Type type = terms_.type(block_.outputs[0].term);
+    const TermId output = block_.outputs[0].term;
+    const Type type = terms_.type(output);
     block_.limit = std::min(block_.limit, most_rows);
     const Relation* const rows = context_.surroundings.rows_of(TH_TRY(plan_block(context_, std::move(block_))).tree);
+    if (context_.purpose != Purpose::run) return terms_.constant(some_value(type, context_.bits_of(output)));
     if (rows != nullptr && rows->rows > 1) return several_rows();
     if (rows != nullptr && rows->rows == 1 && ((*rows)[0].flags[0] & kOverflow) != 0) return terms_.failure(type);
     Constant value = rows != nullptr && rows->rows == 1 ? TH_TRY(constant_at((*rows)[0], 0)) : Constant();
     value.type = type;
+    if (type.kind == Kind::interval && value.value) value.days = days_of_value(terms_, output, *value.value);
     return terms_.constant(std::move(value));
   }
 
@@ -299,6 +303,7 @@ Result<> check_width(const Syntax& value, std::span<const TermId> subjects, cons
 Result<TermId> add_lookup(Context& context, Lookup lookup, Term term) {
   const Context::Input input{.owner = TH_TRY(context.new_owner()), .bits = context.bits_of(lookup.result)};
   const TermId id = TH_TRY(context.add_input(std::move(term), input));
+  context.terms.note_origin(context.terms[id], lookup.result);
   context.lookups.emplace(id, std::move(lookup));
   return id;
 }

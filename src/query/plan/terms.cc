@@ -23,9 +23,13 @@ constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h}
 
 Term term_of(Constant constant) {
   if (!constant.value) return {Op::null, constant.type, /*nullable=*/true};
-  Term term{.op = Op::constant, .type = constant.type, .low = Wide::of(*constant.value), .high = {constant.months}};
+  Term term{.op = Op::constant,
+            .type = constant.type,
+            .low = Wide::of(*constant.value),
+            .high = {constant.months, constant.days}};
   if (constant.type.kind == Kind::text) term.texts = {std::move(constant.text)};
-  if (constant.parameter != 0) term.list = {constant.parameter};
+  if (constant.is_unknown()) term.list = {constant.parameter, constant.bits};
+  term.nullable = constant.is_unknown();
   return term;
 }
 
@@ -60,6 +64,19 @@ std::string spelled_out(std::string time, absl::Time now, absl::TimeZone zone) {
   return absl::FormatCivilTime(absl::ToCivilDay(now, zone) + (word == "today" ? 0 : word == "tomorrow" ? 1 : -1));
 }
 
+// Beside what read_as() takes: an infinity, and a time that ends with the name of its zone.
+Result<Constant> read_time(Constant constant, Type type, Zone zone) {
+  Result<Constant> time = read_as(constant, type.kind, zone);
+  if (time) return time;
+  const std::string word = absl::AsciiStrToLower(std::string(trimmed(constant.text)));
+  if (word == "infinity" || word == "-infinity") return Constant{type, (word[0] == '-' ? -1 : 1) * (kUnbounded / 2)};
+  const std::size_t gap = constant.text.rfind(' ');
+  if (gap == std::string::npos) return time;
+  const Result<absl::TimeZone> named = find_zone(constant.text.substr(gap + 1));
+  constant.text.resize(gap);
+  return named ? read_as(std::move(constant), type.kind, transitions_of(*named)) : time;
+}
+
 }  // namespace
 
 std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
@@ -68,6 +85,10 @@ std::unexpected<Error> mismatch(std::string_view what, Type a, Type b) {
 
 std::unexpected<Error> months_only_as_constants() {
   return unsupported("an interval of months or years that is not a constant added to a time");
+}
+
+std::unexpected<Error> infinity_only_as_a_bound() {
+  return unsupported("an infinite time that is not only compared with");
 }
 
 std::optional<Term> complement_of(const Term& test) {
@@ -80,8 +101,8 @@ std::optional<Term> complement_of(const Term& test) {
   return rest;
 }
 
-Terms::Terms(Level level, absl::TimeZone zone, std::int64_t now_us)
-    : level_(level), zone_(zone), now_(absl::FromUnixMicros(now_us)) {
+Terms::Terms(Level level, absl::TimeZone zone, std::int64_t now_us, Type type_for_dates)
+    : level_(level), zone_(zone), now_(absl::FromUnixMicros(now_us)), type_for_dates_(type_for_dates) {
   if (zone != absl::UTCTimeZone()) transitions_ = transitions_of(zone);
   if (transitions_.size() == 1 && zone.At(absl::UnixEpoch()).offset == 0) transitions_.clear();
 }
@@ -90,14 +111,38 @@ std::optional<Constant> Terms::constant_at(TermId id) const {
   const Term& term = terms_[id];
   if (term.op == Op::null) return Constant{term.type};
   if (term.op != Op::constant) return std::nullopt;
-  return Constant{term.type, term.low.value(), term.texts.empty() ? "" : term.texts[0], term.high.low,
-                  static_cast<std::uint32_t>(term.list.empty() ? 0 : term.list[0])};
+  return Constant{term.type,
+                  term.low.value(),
+                  term.texts.empty() ? "" : term.texts[0],
+                  term.high.low,
+                  term.high.carry,
+                  static_cast<std::uint32_t>(term.list.empty() ? 0 : term.list[0]),
+                  static_cast<int>(term.list.empty() ? 0 : term.list[1])};
+}
+
+bool Terms::is_infinite(TermId id) const {
+  return terms_[id].op == Op::constant && Constant{type(id), terms_[id].low.value()}.is_infinite();
+}
+
+void Terms::forget_after(std::size_t count) {
+  terms_.resize(count);
+  facts_.resize(count);
+}
+
+void Terms::note_origin(const Term& input, TermId origin) {
+  if (input.type.kind == Kind::interval) origins_[input.low.low].push_back(origin);
+}
+
+std::span<const TermId> Terms::origins_of(const Term& input) const {
+  const auto found = origins_.find(input.low.low);
+  return found != origins_.end() ? found->second : std::span<const TermId>();
 }
 
 Result<TermId> Terms::add(Term term) {
   const auto is_nullable = [this](TermId arg) { return terms_[arg].nullable; };
   const auto has_months = [this](TermId arg) { return terms_[arg].op == Op::constant && terms_[arg].high.low != 0; };
   if (std::ranges::any_of(term.args, has_months)) return months_only_as_constants();
+  if (std::ranges::any_of(term.args, std::bind_front(&Terms::is_infinite, this))) return infinity_only_as_a_bound();
   const bool survives_first = term.op == Op::is_null || term.op == Op::coalesce || term.op == Op::choose;
   term.nullable |= std::ranges::any_of(std::span(term.args).subspan(survives_first ? 1 : 0), is_nullable);
   if (!term.args.empty() && term.type != kQuotient && facts_of(term, terms_, facts_).is_fixed)
@@ -118,6 +163,11 @@ Result<Term> Terms::fold(Term term) const {
   Term root = term;
   for (TermId& arg : root.args) arg = copy(arg, list, copied);
   list.push_back(std::move(root));
+  if (std::ranges::any_of(copied, [this](const auto& each) { return is_unknown(each.first); })) {
+    std::vector<int> bits;
+    for (const Term& each : list) bits.push_back(std::min(bits_of(each, list, bits), 128));
+    return term_of(some_value(term.type, bits.back()));
+  }
   Meter meter(kFoldingAllowance);
   const auto last = static_cast<TermId>(list.size() - 1);
   Evaluator<Int128> evaluator(list, {&last, 1}, meter);
@@ -150,7 +200,8 @@ TermId Terms::copy(TermId id, std::vector<Term>& list, std::map<TermId, TermId>&
 
 Result<TermId> Terms::constant(Constant constant) {
   if (constant.text.size() > abi::kMaxStringBytes) return bad_sql("a string may have {} bytes", abi::kMaxStringBytes);
-  if (!is_packed(constant.type) || !constant.value) return add(term_of(std::move(constant)));
+  if (!has_zone()) constant.days = 0;
+  if (!is_packed(constant.type) || !constant.value || constant.is_unknown()) return add(term_of(std::move(constant)));
   constant.type = kText;
   return call(Function::unpack_quotient, {TH_TRY(add(term_of(std::move(constant))))}, "a quotient",
               {.type = kQuotient});
@@ -202,33 +253,50 @@ Result<TermId> Terms::packed(TermId id) {
 Result<TermId> Terms::local(TermId id, std::string_view what) {
   id = TH_TRY(time(id, what));
   if (!has_zone() || type(id).kind != Kind::time) return id;
-  return call(Function::to_local, {id}, "a time zone", {.type = local_type(), .list = transitions_});
+  return call(Function::to_local, {id}, "a time zone", {.type = kLocalTime, .list = transitions_});
 }
 
-// Placeholders ascend, as bounds must, and a decimal is a fraction.
+Result<> Terms::check_hosts_know_zones(TermId id, std::string_view what) const {
+  if (!has_zone() || level_ >= kPinningLevel || !facts_[id].is_of_row) return {};
+  return fail(Code::bad_request, "unsupported_sql", "outside UTC, {} is not supported until the upgrade has finished",
+              what);
+}
+
 Result<Constant> Terms::read(Constant constant, Type type) const {
-  if (constant.type == kText && constant.value && type.kind == Kind::text) {
-    if (constant.parameter != 0 && is_array(type)) parameter_types_.emplace(std::exchange(constant.parameter, 0), type);
-    std::optional<std::string> text = is_array(type) ? read_array(constant.text, type) : std::move(constant.text);
-    if (!text) return bad_sql("{} is not {}, such as '{{1,2}}'", quoted_text(constant.text), name_of(type));
-    return Constant{.type = type, .value = 0, .text = *std::move(text), .parameter = constant.parameter};
+  if (constant.type != kText || !constant.value || type.kind == Kind::unknown) return constant;
+  if (constant.is_unknown()) {
+    if (type.kind == Kind::quotient || (type.kind == Kind::exact && type.scale != 0)) type = kAnyNumber;
+    placeholders_.note_type(constant, type);
+    return type == kText ? constant : some_value(type);
   }
-  if (type.is_time() && constant.type == kText) constant.text = spelled_out(std::move(constant.text), now_, zone_);
-  if (constant.parameter == 0 || type.kind == Kind::unknown) return read_as(std::move(constant), type.kind, zone_);
-  if (type.kind == Kind::quotient || type.scale != 0) type = kAnyNumber;
-  parameter_types_.emplace(constant.parameter, type);
-  const Int128 unit = type.is_time() || type.kind == Kind::interval ? kDayUs : 1;
-  return Constant{type, type == kReal      ? cell_of(0.001 * constant.parameter)
-                        : type == kBoolean ? 1
-                                           : unit * constant.parameter};
+  if (type.kind == Kind::text) {
+    std::optional<std::string> text =
+        is_array(type) ? read_array(constant.text, kText, type, transitions_) : std::move(constant.text);
+    if (!text) return bad_sql("{} is not {}, such as '{{1,2}}'", quoted_text(constant.text), name_of(type));
+    return Constant{.type = type, .value = 0, .text = *std::move(text)};
+  }
+  if (!type.is_time()) return read_as(std::move(constant), type.kind);
+  constant.text = spelled_out(std::move(constant.text), now_, zone_);
+  return read_time(std::move(constant), type, transitions_);
 }
 
 Result<TermId> Terms::reread(TermId id, Type type) {
-  if (terms_[id].op != Op::constant || this->type(id) != kText || type == kText) return id;
+  if (terms_[id].op != Op::constant || this->type(id) != kText || (type == kText && !is_unknown(id))) return id;
   return constant(TH_TRY(read(constant_at(id).value_or(Constant()), type)));
 }
 
+void Terms::note_neighbours(std::span<const TermId> ids) const {
+  for (const TermId id : ids) {
+    if (!is_unknown(id)) continue;
+    const Constant placeholder = constant_at(id).value_or(Constant());
+    for (const TermId other : ids) {
+      if (type(other) == Type()) placeholders_.note_neighbour(placeholder, other);
+    }
+  }
+}
+
 Result<std::vector<TermId>> Terms::reread_together(std::span<const TermId> ids) {
+  note_neighbours(ids);
   Type wanted{Kind::unknown};
   for (const TermId id : ids) wanted = type_for_quoted(wanted, type(id));
   std::vector<TermId> read;
@@ -241,6 +309,10 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
   const Type from = this->type(id);
   if (from == type) return id;
   if (from.kind == Kind::unknown) return constant({type});
+  if (is_infinite(id) && type.is_time()) return constant({type, terms_[id].low.value()});
+  // Its value may have fewer digits.
+  if (is_unknown(id) && from.kind == Kind::exact && type.kind == Kind::exact && from.scale > type.scale)
+    return constant(some_value(type, 128));
   if (type == kQuotient && from.kind == Kind::exact && terms_[id].op == Op::constant &&
       terms_[id].low.value() != terms_[id].low.low)
     return long_constant(terms_[id].low.value(), from);
@@ -248,13 +320,19 @@ Result<TermId> Terms::convert(TermId id, Type type, std::string_view what) {
     return add({.op = Op::to_real, .type = type, .args = {id}, .low = {1}});
   if (has_zone() && from.is_time() && type.kind == Kind::time)
     return call(Function::from_local, {id}, "a time zone", {.list = transitions_});
-  if (from.kind == Kind::time && type.kind == Kind::local_time) return local(id, what);
-  if (is_array(from) && is_array(type)) return call(Function::to_array, {id}, what, {.type = type});
+  if (has_zone() && from == kInstant && type == kLocalTime) return local(id, what);
+  if (from.is_time() && (type == kInstant || type == kLocalTime)) return retype(id, type);
+  if (is_array(from) && is_array(type)) return convert_elements(id, type, what);
   const bool rescales = from.kind == Kind::exact && type.kind == Kind::exact && from.scale < type.scale;
-  if (!rescales && (from.kind != Kind::date || !type.is_time()))
-    return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));
+  if (!rescales) return bad_sql("{} takes {}, and not {}", what, name_of(type), name_of(from));
   const TermId factor = TH_TRY(integer(power_of_ten(type.scale - from.scale)));
   return add({.op = Op::multiply, .type = type, .args = {id, factor}});
+}
+
+Result<TermId> Terms::convert_elements(TermId id, Type type, std::string_view what) {
+  const bool needs_zone = this->type(id) == array_of(kInstant) || type == array_of(kInstant);
+  if (needs_zone) TH_TRY(check_hosts_know_zones(id, what));
+  return call(Function::to_array, {id}, what, {.type = type, .list = needs_zone ? transitions_ : Transitions()});
 }
 
 // A row's cell has 64 bits, so the quotient is put together from two.
@@ -276,6 +354,7 @@ Result<TermId> Terms::time(TermId id, std::string_view what) {
 }
 
 Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_view what) {
+  note_neighbours(std::array{a, b});
   a = TH_TRY(reread(a, type(b)));
   b = TH_TRY(reread(b, type(a)));
   const Type one = type(a);
@@ -286,7 +365,7 @@ Result<std::pair<TermId, TermId>> Terms::unify(TermId a, TermId b, std::string_v
              : one == kQuotient || other == kQuotient ? kQuotient
                                                       : Type{Kind::exact, std::max(one.scale, other.scale)};
   } else if (one.is_time() && other.is_time()) {
-    common = one == other ? one : one.kind == Kind::time || other.kind == Kind::time ? Type{Kind::time} : local_type();
+    common = one == other ? one : one == kInstant || other == kInstant ? kInstant : kLocalTime;
   } else if (one != other && one.kind != Kind::unknown && other.kind != Kind::unknown) {
     return mismatch(what, one, other);
   }
@@ -381,14 +460,16 @@ Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
   }
   // So that a scan can apply `score > 1 / 3`.
   if (type(a).is_float() && type(b).is_float()) std::tie(a, b) = TH_TRY(unify(a, b, "a comparison"));
-  const bool is_flipped = constant_at(a) && !constant_at(b);
+  note_neighbours(std::array{a, b});
+  if (type(b).is_time()) a = TH_TRY(reread(a, type(b)));
+  const bool is_flipped = is_infinite(a) || (constant_at(a) && !constant_at(b));
   if (is_flipped) std::swap(a, b);
   const bool is_less = (sign == "<") != is_flipped;
   b = TH_TRY(reread(b, type(a)));
   if (has_zone() && type(a).kind == Kind::time && type(b).is_time()) b = TH_TRY(convert(b, type(a), "a comparison"));
   if (sign != "=" && is_array(type(a))) return unsupported("the order of arrays");
-  const Constant fixed = constant_at(b).value_or(Constant());
-  if (fixed.value && has_place_for(type(a), fixed.type, has_zone())) {
+  const Constant fixed = is_unknown(b) ? Constant() : constant_at(b).value_or(Constant());
+  if (fixed.value && has_place_for(type(a), fixed.type, has_zone() && !fixed.is_infinite())) {
     const auto [low, high] = place_of(fixed, type(a));
     return sign == "=" ? within(a, low, high)
            : is_less   ? within(a, -kUnbounded, low - 1)
@@ -403,6 +484,7 @@ Result<TermId> Terms::compare(std::string_view sign, TermId a, TermId b) {
 // An item that the list cannot hold is compared by itself.
 Result<TermId> Terms::listed(TermId id, std::vector<Constant> items) {
   const Type subject = type(id);
+  if (facts_[id].is_fixed && std::ranges::any_of(items, &Constant::is_unknown)) return constant(some_value(kBoolean));
   if (subject == kQuotient) return listed_quotient(id, std::move(items));
   Term list{.op = Op::listed, .type = kBoolean, .args = {id}};
   std::vector<Constant> others;
@@ -475,7 +557,7 @@ Result<TermId> Terms::join(Op op, TermId a, TermId b) {
 Result<TermId> Terms::choose(TermId condition, TermId then, TermId otherwise) {
   condition = TH_TRY(this->condition(condition, "WHEN or FILTER"));
   std::tie(then, otherwise) = TH_TRY(unify(then, otherwise, "CASE"));
-  if (const std::optional<Constant> fixed = constant_at(condition))
+  if (const std::optional<Constant> fixed = constant_at(condition); fixed && !fixed->is_unknown())
     return fixed->value.value_or(0) != 0 ? then : otherwise;
   return add({.op = Op::choose, .type = type(then), .args = {condition, then, otherwise}});
 }
@@ -483,6 +565,7 @@ Result<TermId> Terms::choose(TermId condition, TermId then, TermId otherwise) {
 Result<TermId> Terms::coalesce(TermId first, TermId otherwise) {
   std::tie(first, otherwise) = TH_TRY(unify(first, otherwise, "coalesce"));
   if (!terms_[first].nullable) return first;
+  if (terms_[first].op == Op::null && type(first).kind == Kind::interval) return otherwise;
   return add({.op = Op::coalesce, .type = type(first), .args = {first, otherwise}});
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/level.h"
 #include "query/plan/facts.h"
+#include "query/plan/placeholders.h"
 #include "query/run/arrays.h"
 #include "query/run/calls.h"
 #include "query/run/constant.h"
@@ -12,6 +14,7 @@ namespace th::query {
 
 std::unexpected<Error> mismatch(std::string_view what, Type a, Type b);
 std::unexpected<Error> months_only_as_constants();
+std::unexpected<Error> infinity_only_as_a_bound();
 // Of an Op::within that has only one end: the range of all other values.
 std::optional<Term> complement_of(const Term& test);
 
@@ -32,13 +35,26 @@ class Terms {
   static constexpr Type kAnyNumber{Kind::exact, 3};
 
   // `zone` is the session's.
-  Terms(Level level, absl::TimeZone zone, std::int64_t now_us);
+  Terms(Level level, absl::TimeZone zone, std::int64_t now_us, Type type_for_dates);
 
   // Until the next is made.
   const Term& operator[](TermId id) const { return terms_[id]; }
   Type type(TermId id) const { return terms_[id].type; }
   const Facts& facts(TermId id) const { return facts_[id]; }
+  std::span<const Term> all() const { return terms_; }
   std::optional<Constant> constant_at(TermId id) const;
+  // See Constant.
+  bool is_unknown(TermId id) const { return terms_[id].op == Op::constant && !terms_[id].list.empty(); }
+  bool is_infinite(TermId id) const;
+  // Those that were made after so many. Nothing may name them any more.
+  void forget_after(std::size_t count);
+
+  // An input or an aggregate that is an interval has values of these terms. See interval_days.h.
+  void note_origin(const Term& input, TermId origin);
+  std::span<const TermId> origins_of(const Term& input) const;
+  // Of groups, above which it has no parts.
+  void note_key(TermId id) { keys_.insert(id); }
+  bool is_key(TermId id) const { return keys_.contains(id); }
 
   Result<TermId> add(Term term);
   Result<TermId> constant(Constant constant);
@@ -62,21 +78,26 @@ class Terms {
   // That text. Any other value stays as it is.
   Result<TermId> packed(TermId id);
 
-  // Outside UTC, instants and local times are two types, and the session's zone converts them.
+  // Instants and local times are two types, which the session's zone converts. In UTC they have equal cells.
   bool has_zone() const { return !transitions_.empty(); }
   const Transitions& transitions() const { return transitions_; }
-  Type local_type() const { return {has_zone() ? Kind::local_time : Kind::time}; }
-  // A time or a date as the session's clock shows it.
+  // What a function that takes either makes of a date: an instant for PostgreSQL's clients, and else a local time.
+  Type type_for_dates() const { return type_for_dates_; }
+  // A time or a date with the cell that the session's clock shows. In UTC it keeps its type.
   Result<TermId> local(TermId id, std::string_view what);
+  // Outside UTC, an error while hosts of the release before may have to read a time or an interval from this text.
+  Result<> check_hosts_know_zones(TermId id, std::string_view what) const;
 
   // See read_as(). A placeholder becomes some value of the type, which is noted as its parameter's.
   Result<Constant> read(Constant constant, Type type) const;
   Result<TermId> reread(TermId id, Type type);
-  const std::map<std::uint32_t, Type>& parameter_types() const { return parameter_types_; }
+  Placeholders& placeholders() const { return placeholders_; }
   // Of values that need one type, as the arguments of `least` do: the quoted ones get it before any two meet.
   Result<std::vector<TermId>> reread_together(std::span<const TermId> ids);
   // To a type that holds every value. `what` is for the error.
   Result<TermId> convert(TermId id, Type type, std::string_view what);
+  // Of an array, or of a text that spells one.
+  Result<TermId> convert_elements(TermId id, Type type, std::string_view what);
   // Both, in the one type that holds them.
   Result<std::pair<TermId, TermId>> unify(TermId a, TermId b, std::string_view what);
   Result<TermId> condition(TermId id, std::string_view what) { return convert(id, {Kind::boolean}, what); }
@@ -116,6 +137,7 @@ class Terms {
 
  private:
   Result<Term> fold(Term term) const;
+  void note_neighbours(std::span<const TermId> ids) const;
   Result<TermId> unless_zero(TermId divisor, TermId dividend);
   Result<TermId> long_constant(Int128 units, Type type);
   Result<TermId> listed_quotient(TermId id, std::vector<Constant> items);
@@ -126,9 +148,12 @@ class Terms {
   absl::TimeZone zone_;
   absl::Time now_;
   Transitions transitions_;
+  Type type_for_dates_;
   std::vector<Term> terms_;
   std::vector<Facts> facts_;
-  mutable std::map<std::uint32_t, Type> parameter_types_;
+  std::map<std::int64_t, std::vector<TermId>> origins_;  // By the number of the input.
+  std::set<TermId> keys_;
+  mutable Placeholders placeholders_;
 };
 
 }  // namespace th::query

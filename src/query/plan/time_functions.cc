@@ -5,6 +5,7 @@
 
 #include "base/contains.h"
 #include "ingest/formats/bad_input.h"
+#include "query/plan/aggregates.h"
 #include "query/plan/builtins.h"
 #include "query/plan/functions.h"
 #include "query/run/calendar.h"
@@ -15,7 +16,6 @@
 namespace th::query {
 namespace {
 
-constexpr Type kTime{Kind::time};
 constexpr Type kInterval{Kind::interval};
 constexpr Type kSeconds{Kind::exact, 6};
 
@@ -41,38 +41,50 @@ Result<Transitions> zone_at(const Terms& terms, TermId id) {
 }
 
 Result<TermId> in_zone(Terms& terms, Function direction, const Transitions& zone, TermId time) {
-  const Type type = direction == Function::to_local ? terms.local_type() : kTime;
+  const Type type = direction == Function::to_local ? kLocalTime : kInstant;
   return terms.call(direction, {time}, "a time zone", {.type = type, .list = zone});
+}
+
+// Of an instant. An hour that is repeated keeps its offset.
+Result<TermId> start_in_zone(Terms& terms, const Constant& width, TermId time, const Transitions& zone) {
+  const TermId local = TH_TRY(in_zone(terms, Function::to_local, zone, time));
+  const TermId start = TH_TRY(bucket(terms, width, local, kLocalTime));
+  if (width.months != 0 || width.value >= kDayUs) return in_zone(terms, Function::from_local, zone, start);
+  const TermId passed = TH_TRY(terms.retype(TH_TRY(terms.arithmetic('-', local, start)), Type()));
+  return terms.arithmetic('-', time, TH_TRY(terms.retype(passed, kInterval)));
 }
 
 Result<TermId> date_trunc(const Invocation& call) {
   Terms& terms = call.terms;
   const Constant width = TH_TRY(unit_at(call));
-  TermId time = TH_TRY(terms.time(call.args[1], call.name));
-  if (call.args.size() == 2 && (!terms.has_zone() || terms.type(time) == terms.local_type()))
-    return bucket(terms, width, time, terms.local_type());
-  if (terms.has_zone()) time = TH_TRY(terms.convert(time, kTime, call.name));
-  const Transitions zone = call.args.size() == 2 ? terms.transitions() : TH_TRY(zone_at(terms, call.args[2]));
-  const TermId local = TH_TRY(in_zone(terms, Function::to_local, zone, time));
-  const TermId start = TH_TRY(bucket(terms, width, local, terms.local_type()));
-  if (width.months != 0 || width.value >= kDayUs) return in_zone(terms, Function::from_local, zone, start);
-  // Of an hour that is repeated, each keeps its offset.
-  return terms.arithmetic('-', time, TH_TRY(terms.arithmetic('-', local, start)));
+  const TermId time = TH_TRY(terms.time(call.args[1], call.name));
+  const Type type = terms.type(time).kind == Kind::date ? terms.type_for_dates() : terms.type(time);
+  if (call.args.size() == 2 && (!terms.has_zone() || type == kLocalTime)) return bucket(terms, width, time, type);
+  return start_in_zone(terms, width, TH_TRY(terms.convert(time, kInstant, call.name)),
+                       call.args.size() == 2 ? terms.transitions() : TH_TRY(zone_at(terms, call.args[2])));
 }
 
 Result<TermId> time_bucket(const Invocation& call) {
   Terms& terms = call.terms;
   const Constant width = TH_TRY(terms.read(terms.constant_at(call.args[0]).value_or(Constant()), kInterval));
-  const Type type = terms.type(TH_TRY(terms.time(call.args[1], call.name))) == kTime ? kTime : terms.local_type();
-  const TermId time = TH_TRY(terms.convert(call.args[1], type, call.name));
+  std::vector<TermId> times = TH_TRY(terms.reread_together(call.args.subspan(1)));
+  for (TermId& time : times) time = TH_TRY(terms.time(time, call.name));
+  const auto has_type = [&](Kind kind) {
+    return std::ranges::any_of(times, [&](TermId id) { return terms.type(id).kind == kind; });
+  };
+  const bool gives_date = terms.type(times[0]).kind == Kind::date && call.name != "date_bin" && !has_type(Kind::time);
+  const Type type = has_type(Kind::time)                       ? kInstant
+                    : has_type(Kind::local_time) || gives_date ? kLocalTime
+                                                               : terms.type_for_dates();
+  for (TermId& time : times) time = TH_TRY(terms.convert(time, type, call.name));
   std::optional<Int128> origin_us = kMondayUs;
-  if (call.args.size() == 3) {
-    origin_us = terms.constant_at(TH_TRY(terms.convert(call.args[2], type, call.name))).value_or(Constant()).value;
+  if (times.size() == 2) {
+    origin_us = terms.constant_at(TH_TRY(storable(terms, times[1]))).value_or(Constant()).value;
     if (width.months != 0) return unsupported("an origin for buckets of months");
   }
   if (!origin_us) return bad_sql("the origin of {} must be a constant", call.name);
-  const TermId start = TH_TRY(bucket(terms, width, time, type, static_cast<std::int64_t>(*origin_us)));
-  return terms.type(call.args[1]).kind == Kind::date && call.name != "date_bin" ? date_of(terms, start) : start;
+  const TermId start = TH_TRY(bucket(terms, width, times[0], type, static_cast<std::int64_t>(*origin_us)));
+  return gives_date ? date_of(terms, start) : start;
 }
 
 Result<TermId> whole(Terms& terms, TermId id, Int128 unit) {
@@ -103,7 +115,7 @@ Result<TermId> derived_part(Terms& terms, const std::string& unit, TermId time) 
     return part(terms, TimePart::year, TH_TRY(terms.arithmetic('+', monday, TH_TRY(terms.integer(3)))));
   }
   if (unit != "millisecond" && unit != "microsecond") return unsupported("the unit " + quoted_text(unit));
-  const TermId minute = TH_TRY(bucket(terms, {kInterval, 60 * kSecondUs}, time, terms.local_type()));
+  const TermId minute = TH_TRY(bucket(terms, {kInterval, 60 * kSecondUs}, time, kLocalTime));
   return whole(terms, TH_TRY(terms.arithmetic('-', time, minute)), unit == "millisecond" ? 1000 : 1);
 }
 
@@ -117,7 +129,7 @@ Result<TermId> extract(const Invocation& call) {
   TermId time = call.args.back();
   if (terms.type(time).kind == Kind::time_of_day &&
       contains(std::array<std::string_view, 4>{"hour", "minute", "second", "epoch"}, unit))
-    time = TH_TRY(terms.retype(time, terms.local_type()));
+    time = TH_TRY(terms.retype(time, kLocalTime));
   if (!is_interval) time = TH_TRY(terms.time(time, "extract"));
   if (unit == "epoch") return terms.retype(time, kSeconds);
   if (is_interval) return part_of_interval(terms, unit, time);
@@ -132,7 +144,7 @@ Result<TermId> extract(const Invocation& call) {
 
 // The number of its period, counted from some other.
 Result<TermId> period_of(Terms& terms, const Constant& width, TermId time) {
-  const TermId start = TH_TRY(bucket(terms, width, time, kTime, /*origin_us=*/0));
+  const TermId start = TH_TRY(bucket(terms, width, time, kInstant, /*origin_us=*/0));
   if (width.months == 0) return whole(terms, start, width.value.value_or(1));
   const TermId years =
       TH_TRY(terms.arithmetic('*', TH_TRY(part(terms, TimePart::year, start)), TH_TRY(terms.integer(12))));
@@ -146,8 +158,19 @@ Result<TermId> date_diff(const Invocation& call) {
   Constant width = TH_TRY(unit_at(call));
   const bool is_week = width.value == 7 * kDayUs;
   if (is_week) width.value = kDayUs;
-  const TermId first = TH_TRY(period_of(terms, width, TH_TRY(terms.local(call.args[1], call.name))));
-  const TermId last = TH_TRY(period_of(terms, width, TH_TRY(terms.local(call.args[2], call.name))));
+  const TermId from = TH_TRY(terms.time(call.args[1], call.name));
+  const TermId to = TH_TRY(terms.time(call.args[2], call.name));
+  // A change of clocks adds no hour between instants, and leaves none out.
+  if (terms.has_zone() && width.months == 0 && width.value < kDayUs &&
+      (terms.type(from) == kInstant || terms.type(to) == kInstant)) {
+    const auto start_of = [&](TermId id) -> Result<TermId> {
+      return start_in_zone(terms, width, TH_TRY(terms.convert(id, kInstant, call.name)), terms.transitions());
+    };
+    const TermId first = TH_TRY(start_of(from));
+    return whole(terms, TH_TRY(terms.arithmetic('-', TH_TRY(start_of(to)), first)), width.value.value_or(1));
+  }
+  const TermId first = TH_TRY(period_of(terms, width, TH_TRY(terms.local(from, call.name))));
+  const TermId last = TH_TRY(period_of(terms, width, TH_TRY(terms.local(to, call.name))));
   const TermId periods = TH_TRY(terms.arithmetic('-', last, first));
   return is_week ? whole(terms, periods, 7) : periods;
 }
@@ -163,7 +186,7 @@ Result<TermId> part_of_age(const Invocation& call) {
     const TermId time = TH_TRY(terms.local(call.args[1 + at], "age"));
     const Constant month{.type = kInterval, .value = 0, .months = 1};
     months[at] = TH_TRY(period_of(terms, month, time));
-    rests[at] = TH_TRY(terms.arithmetic('-', time, TH_TRY(bucket(terms, month, time, terms.local_type()))));
+    rests[at] = TH_TRY(terms.arithmetic('-', time, TH_TRY(bucket(terms, month, time, kLocalTime))));
   }
   // In halves of a month, of which the rests give one more or one less.
   const TermId apart = TH_TRY(terms.arithmetic('-', months[0], months[1]));
@@ -194,7 +217,7 @@ Result<TermId> local_time_of(Terms& terms, std::span<const TermId> parts, const 
 
 Result<TermId> make_timestamp(const Invocation& call) {
   const TermId time = TH_TRY(local_time_of(call.terms, call.args, call.name));
-  return call.name == "make_timestamp" ? time : call.terms.convert(time, kTime, call.name);
+  return call.name == "make_timestamp" ? time : call.terms.convert(time, kInstant, call.name);
 }
 
 // A pattern of numbers in any order, such as DD/MM/YYYY HH24:MI.
@@ -228,7 +251,7 @@ Result<TermId> from_numbers(const Invocation& call, std::string_view pattern) {
                                 call.name)));
   }
   const TermId time = TH_TRY(local_time_of(terms, parts, call.name));
-  return call.name == "to_date" ? time : terms.convert(time, kTime, call.name);
+  return call.name == "to_date" ? time : terms.convert(time, kInstant, call.name);
 }
 
 Result<TermId> from_pattern(const Invocation& call) {
@@ -240,18 +263,16 @@ Result<TermId> from_pattern(const Invocation& call) {
   const std::size_t size = absl::StrReplaceAll(absl::AsciiStrToUpper(pattern),
                                                {{"HH24", "HH"}, {"\"", ""}, {"US", "123456"}, {"FF6", "123456"}})
                                .size();
-  TermId text = call.args[0];
-  if (terms.constant_at(text).value_or(Constant()).parameter != 0) text = TH_TRY(text_constant(terms, "2000-01-01"));
-  text = TH_TRY(terms.call(Function::left, {text, TH_TRY(terms.integer(size))}, call.name));
+  const TermId text = TH_TRY(terms.call(Function::left, {call.args[0], TH_TRY(terms.integer(size))}, call.name));
   if (call.name == "to_date") return cast(terms, "date", {&text, 1});
-  return terms.convert(TH_TRY(cast(terms, "timestamp", {&text, 1})), kTime, call.name);
+  return terms.convert(TH_TRY(cast(terms, "timestamp", {&text, 1})), kInstant, call.name);
 }
 
 Result<TermId> to_timestamp(const Invocation& call) {
   Terms& terms = call.terms;
   if (call.args.size() == 2) return from_pattern(call);
   const TermId seconds = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.number(call.args[0], call.name))));
-  return terms.retype(TH_TRY(terms.to_exact(seconds, kSeconds.scale)), kTime);
+  return terms.retype(TH_TRY(terms.to_exact(seconds, kSeconds.scale)), kInstant);
 }
 
 Result<TermId> format_number(const Invocation& call) {
@@ -273,14 +294,14 @@ Result<TermId> format(const Invocation& call) {
                                                        : "%B";
   TimeFormat read = TH_TRY(call.name == "to_char" ? read_to_char_format(pattern) : read_strftime_format(pattern));
   const TermId start =
-      TH_TRY(bucket(terms, {kInterval, read.unit_us}, TH_TRY(terms.local(call.args[0], call.name)), kTime));
+      TH_TRY(bucket(terms, {kInterval, read.unit_us}, TH_TRY(terms.local(call.args[0], call.name)), kInstant));
   return terms.call(Function::format_time, {start}, call.name,
                     {.list = std::move(read.fields), .texts = std::move(read.texts)});
 }
 
 Result<TermId> now(const Invocation& call) {
-  const TermId instant = TH_TRY(call.terms.constant({kTime, call.now_us}));
-  return call.name == "localtimestamp" ? call.terms.local(instant, call.name) : instant;
+  const TermId instant = TH_TRY(call.terms.constant({kInstant, call.now_us}));
+  return call.name == "localtimestamp" ? call.terms.convert(instant, kLocalTime, call.name) : instant;
 }
 
 Result<TermId> today(const Invocation& call) { return date_of(call.terms, TH_TRY(now(call))); }
@@ -288,6 +309,13 @@ Result<TermId> today(const Invocation& call) { return date_of(call.terms, TH_TRY
 template <Function Direction>
 Result<TermId> convert_zone(const Invocation& call) {
   return in_zone(call.terms, Direction, TH_TRY(zone_at(call.terms, call.args[0])), call.args[1]);
+}
+
+// A quoted time is an instant, as in PostgreSQL.
+Result<TermId> at_time_zone(const Invocation& call) {
+  const TermId time = TH_TRY(call.terms.time(call.args[1], "AT TIME ZONE"));
+  return in_zone(call.terms, call.terms.type(time) == kInstant ? Function::to_local : Function::from_local,
+                 TH_TRY(zone_at(call.terms, call.args[0])), time);
 }
 
 constexpr std::array kBuiltins{
@@ -306,7 +334,8 @@ constexpr std::array kBuiltins{
     Builtin{"to_char strftime", 2, 2, format},
     Builtin{"dayname monthname", 1, 1, format},
     Builtin{"part_of_age", 3, 3, part_of_age},
-    // The two meanings of AT TIME ZONE.
+    Builtin{"timezone", 2, 2, at_time_zone},
+    // Its two meanings.
     Builtin{"to_local_time", 2, 2, convert_zone<Function::to_local>},
     Builtin{"from_local_time", 2, 2, convert_zone<Function::from_local>},
 };
@@ -336,6 +365,7 @@ Result<TermId> round_time(Terms& terms, TermId time, std::int64_t digits) {
 
 Result<TermId> date_of(Terms& terms, TermId time) {
   time = TH_TRY(terms.reread(time, {Kind::date}));
+  if (terms.is_infinite(time)) return terms.convert(time, {Kind::date}, "a cast to a date");
   return bucket(terms, {kInterval, kDayUs}, TH_TRY(terms.local(time, "a cast to a date")), {Kind::date});
 }
 

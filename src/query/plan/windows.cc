@@ -18,6 +18,7 @@ Result<TermId> add_window(Context& context, const WindowTerm& window, Type type,
   for (const SortTerm& sort : window.sorts) term.args.push_back(sort.term);
   if (window.value) term.args.push_back(*window.value);
   const TermId id = TH_TRY(context.add_input(std::move(term), {.owner = window.select, .bits = bits}));
+  if (window.value) context.terms.note_origin(context.terms[id], *window.value);
   context.windows.emplace(id, window);
   return id;
 }
@@ -67,34 +68,40 @@ class WindowBinder final : public AggregatedRows {
       window_.sorts.push_back({TH_TRY(bind_key(value)), descending, nulls_first});
     for (const SortTerm& sort : window_.sorts) TH_TRY(check_order(terms_, sort.term));
     frame_.by_rows = over.by_rows;
-    frame_.start = TH_TRY(bind_edge(over.start));
-    frame_.end = TH_TRY(bind_edge(over.end));
+    Frame::Calendar calendar{.zone = terms_.transitions()};
+    frame_.start = TH_TRY(bind_edge(over.start, calendar.start_days));
+    frame_.end = TH_TRY(bind_edge(over.end, calendar.end_days));
+    // Before that level, such a window stays on the coordinator.
+    if (calendar.start_days != 0 || calendar.end_days != 0) frame_.calendar.set(kPinningLevel, std::move(calendar));
     return {};
   }
 
-  Result<std::optional<std::int64_t>> bind_edge(const Over::Edge& edge) {
+  Result<std::optional<std::int64_t>> bind_edge(const Over::Edge& edge, std::int64_t& days) {
     if (edge.is_unbounded) return std::nullopt;
     if (!edge.offset) return 0;
     const TermId offset = TH_TRY(binder_.bind(*edge.offset, {"a frame"}));
-    const std::int64_t size =
-        TH_TRY(frame_.by_rows ? whole_number(terms_, offset, INT64_MAX, "an offset of ROWS") : range_of(offset));
-    return edge.precedes ? -size : size;
+    const int sign = edge.precedes ? -1 : 1;
+    if (frame_.by_rows) return sign * TH_TRY(whole_number(terms_, offset, INT64_MAX, "an offset of ROWS"));
+    const Constant size = TH_TRY(range_of(offset));
+    if (terms_.type(window_.sorts[0].term) == kInstant) days = sign * size.days;
+    return sign * static_cast<std::int64_t>(size.value.value_or(0));
   }
 
   // In the units of the sort key.
-  Result<std::int64_t> range_of(TermId offset) {
+  Result<Constant> range_of(TermId offset) {
     if (window_.sorts.size() != 1) return bad_sql("RANGE with an offset needs one expression in ORDER BY");
     const Type key = terms_.type(window_.sorts[0].term);
     if (key.kind != Kind::exact && !key.is_time())
       return unsupported(fmt::format("RANGE with an offset of {}", name_of(key)));
-    if (const Type given = terms_.type(offset); key.kind == given.kind && given.scale > key.scale)
+    if (const Type given = terms_.type(offset);
+        key.kind == given.kind && given.scale > key.scale && !terms_.is_unknown(offset))
       return bad_sql("an offset of RANGE may have {} digits after the point, as ORDER BY has", key.scale);
     offset = TH_TRY(terms_.convert(offset, key.is_time() ? Type{Kind::interval} : key, "RANGE"));
-    const Constant size = terms_.constant_at(offset).value_or(Constant());
+    Constant size = terms_.constant_at(offset).value_or(Constant());
     const Int128 units = size.value.value_or(-1);
     if (units < 0 || units > INT64_MAX || size.months != 0)
       return bad_sql("an offset of RANGE must be a constant that is not negative, and has no months");
-    return static_cast<std::int64_t>(units);
+    return size;
   }
 
   Result<TermId> bind_function(const std::string& name, Args args) {
@@ -125,12 +132,12 @@ class WindowBinder final : public AggregatedRows {
     return make({.function = function, .number = tiles}, {}, Type(), /*nullable=*/false, bits_of(Fold::count, 0));
   }
 
-  Result<TermId> count(Frame frame) {
+  Result<TermId> count(const Frame& frame) {
     return make({.function = WindowFunction::fold, .frame = frame}, TH_TRY(terms_.integer(1)), Type(),
                 /*nullable=*/false, bits_of(Fold::count, 0));
   }
 
-  Result<TermId> nth(TermId value, std::int64_t number, Frame frame) {
+  Result<TermId> nth(TermId value, std::int64_t number, const Frame& frame) {
     return make({.function = WindowFunction::nth_value, .number = number, .frame = frame}, value, terms_.type(value),
                 /*nullable=*/true, context_.bits_of(value));
   }
@@ -158,7 +165,7 @@ class WindowBinder final : public AggregatedRows {
   }
 
   Result<TermId> make(WindowPlan::Call call, std::optional<TermId> value, Type type, bool nullable, int bits) {
-    window_.call = call;
+    window_.call = std::move(call);
     window_.value = value;
     return add_window(context_, window_, type, nullable, bits);
   }
@@ -218,7 +225,8 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
   for (const auto& [id, window] : context.windows) {
     if (window.select != select) continue;
     if (std::ranges::none_of(window.partitions, is_partition_key) ||
-        !std::ranges::all_of(context.terms[id].args, is_own))
+        !std::ranges::all_of(context.terms[id].args, is_own) ||
+        (context.level < kPinningLevel && !window.call.frame.calendar.is_left_out()))
       return;
     moved.push_back(id);
   }

@@ -11,7 +11,7 @@ struct Heading {
 
   std::string name;
   Sort sort = Sort::string;
-  std::uint8_t precision = 0;  // Of a decimal.
+  std::uint8_t precision = 0;  // Of a decimal. Zero if its scale goes by a parameter's value.
   std::uint8_t scale = 0;
   // PostgreSQL's type. An array is a string in PostgreSQL's form, and a `timestamp` is what a local clock shows.
   Oid oid = oid::kText;

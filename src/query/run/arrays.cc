@@ -5,6 +5,7 @@
 
 #include "ingest/formats/bad_input.h"
 #include "ingest/formats/cell_text.h"
+#include "query/run/calendar.h"
 #include "query/run/constant.h"
 #include "query/run/time_text.h"
 
@@ -122,6 +123,16 @@ void append_as_text(std::string& out, Int128 cell, Type type) {
   append_decimal(out, cell, type.scale);
 }
 
+void append_instant(std::string& out, std::int64_t time_us, ZoneConverter& to_local) {
+  const Int128 local_us = to_local(time_us);
+  append_as_text(out, local_us, kInstant);
+  const auto offset_s = static_cast<std::int64_t>((local_us - time_us) / kSecondUs);
+  const std::int64_t length_s = std::abs(offset_s);
+  fmt::format_to(std::back_inserter(out), "{}{:02}", offset_s < 0 ? '-' : '+', length_s / 3600);
+  if (length_s % 3600 != 0) fmt::format_to(std::back_inserter(out), ":{:02}", length_s / 60 % 60);
+  if (length_s % 60 != 0) fmt::format_to(std::back_inserter(out), ":{:02}", length_s % 60);
+}
+
 std::string element_text(Int128 cell, Type type) {
   if (type.kind == Kind::boolean) return cell != 0 ? "t" : "f";
   std::string text;
@@ -129,8 +140,8 @@ std::string element_text(Int128 cell, Type type) {
   return type.kind == Kind::time ? text + "+00" : text;
 }
 
-std::optional<Int128> read_cell(std::string_view text, Type type) {
-  const Result<Constant> read = read_as({kText, 0, std::string(trimmed(text))}, type.kind);
+std::optional<Int128> read_cell(std::string_view text, Type type, Zone zone) {
+  const Result<Constant> read = read_as({kText, 0, std::string(trimmed(text))}, type.kind, zone);
   if (!read || read->type.kind != type.kind || read->months != 0) return std::nullopt;
   const Int128 value = read->value.value_or(0);
   const Int128 unit = power_of_ten(std::abs(read->type.scale - type.scale));
@@ -138,14 +149,20 @@ std::optional<Int128> read_cell(std::string_view text, Type type) {
   return std::max(value, -value) < kUnbounded / unit ? std::optional(value * unit) : std::nullopt;
 }
 
-std::optional<std::string> read_array(std::string_view text, Type type) {
+std::optional<std::string> read_array(std::string_view text, Type from, Type type, Zone zone) {
   std::optional<Elements> elements = read_elements(text);
   if (!elements) return std::nullopt;
   const Type wanted = element_of(type);
+  ZoneConverter to_local(zone, ZoneConverter::From::utc);
   for (std::optional<std::string>& element : *elements) {
+    if (element && from == array_of(kInstant)) {
+      const std::optional<Int128> instant = read_cell(*element, kInstant);
+      if (!instant) return std::nullopt;
+      append_instant(element.emplace(), static_cast<std::int64_t>(*instant), to_local);
+    }
     if (!element || wanted == kText) continue;
     if (wanted.kind == Kind::exact) element = without_exponent(*element);
-    const std::optional<Int128> cell = read_cell(*element, wanted);
+    const std::optional<Int128> cell = read_cell(*element, wanted, zone);
     const std::size_t digits = element->size() - std::min(element->find('.'), element->size() - 1) - 1;
     if (!cell || (wanted.kind == Kind::exact && digits > wanted.scale)) return std::nullopt;
     element = element_text(*cell, wanted);

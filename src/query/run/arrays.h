@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "query/run/term.h"
+#include "query/run/zones.h"
 
 // Arrays and PostgreSQL's other structured values are texts, as PostgreSQL prints them. The `scale` of the type says
 // what the text stands for. So they are keys, cells and constants like any string, and equal ones have equal bytes.
@@ -63,10 +63,12 @@ void append_array(std::string& out, const Elements& elements);
 
 // A value that is no text, as a cast gives it, and as an array has it.
 void append_as_text(std::string& out, Int128 cell, Type type);
+// With the offset that it has in the zone.
+void append_instant(std::string& out, std::int64_t time_us, ZoneConverter& to_local);
 std::string element_text(Int128 cell, Type type);
 // The cell that a text is cast to. It is rounded to the type's scale.
-std::optional<Int128> read_cell(std::string_view text, Type type);
-// With each element cast to that of `type`. Nothing if one would lose a digit.
-std::optional<std::string> read_array(std::string_view text, Type type);
+std::optional<Int128> read_cell(std::string_view text, Type type, Zone zone = {});
+// With each element cast to that of `type`. Nothing if one would lose a digit. `from` is the type of the text.
+std::optional<std::string> read_array(std::string_view text, Type from, Type type, Zone zone);
 
 }  // namespace th::query

@@ -11,6 +11,7 @@
 #include "query/run/arrays.h"
 #include "query/run/buckets.h"
 #include "query/run/calendar.h"
+#include "query/run/constant.h"
 #include "query/run/folds.h"
 #include "query/run/number_text.h"
 #include "query/run/strings.h"
@@ -82,13 +83,6 @@ std::optional<Int128> date_of(std::int64_t year, std::int64_t month, std::int64_
   const absl::CivilDay date(year, month, day);
   if (date.year() != year || date.month() != month || date.day() != day) return std::nullopt;
   return Int128{date - absl::CivilDay(1970)} * kDayUs;
-}
-
-void append_offset(std::string& out, std::int64_t offset_s) {
-  const std::int64_t length_s = std::abs(offset_s);
-  fmt::format_to(std::back_inserter(out), "{}{:02}", offset_s < 0 ? '-' : '+', length_s / 3600);
-  if (length_s % 3600 != 0) fmt::format_to(std::back_inserter(out), ":{:02}", length_s / 60 % 60);
-  if (length_s % 60 != 0) fmt::format_to(std::back_inserter(out), ":{:02}", length_s % 60);
 }
 
 std::int64_t hash_of(const Call::Argument& value, Type type, Int128 seed) {
@@ -280,7 +274,11 @@ std::optional<Int128> Call::of_times(const Arguments& args, std::string& out) {
 
 std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) {
   const Int128 cell = function_ == to_text ? args[0].cell : comparable(args[0].cell, first_);
-  if (function_ == from_text) return read_cell(args[0].text, term_.type);
+  if (function_ == from_text && term_.high.low == 1) {
+    const Result<Constant> read = read_as({kText, 0, std::string(trimmed(args[0].text))}, Kind::interval);
+    return read ? std::optional<Int128>(read->days) : std::nullopt;
+  }
+  if (function_ == from_text) return read_cell(args[0].text, term_.type, term_.list);
   if (function_ == whole_quotient) return args[1].cell != 0 ? std::optional(cell / args[1].cell) : std::nullopt;
   if (function_ == hash) return hash_of(args[0], first_, args[1].cell);
   if (function_ == bucket) {
@@ -288,10 +286,7 @@ std::optional<Int128> Call::of_any(const Arguments& args, std::string& out) {
     const Buckets buckets(term_.list, first_);
     return buckets.of(static_cast<std::int64_t>(args[1].cell), static_cast<std::int64_t>(cell)).least;
   }
-  const bool is_instant = term_.high.low == 1;
-  const Int128 local = is_instant ? zone_(static_cast<std::int64_t>(cell)) : cell;
-  append_as_text(out, local, first_);
-  if (is_instant) append_offset(out, static_cast<std::int64_t>((local - cell) / kSecondUs));
+  term_.high.low == 1 ? append_instant(out, static_cast<std::int64_t>(cell), zone_) : append_as_text(out, cell, first_);
   return 0;
 }
 

@@ -22,8 +22,8 @@ enum class Function : std::uint8_t {
   make_date,
   format_time,  // By the TimeFormat in `list` and `texts`.
   // Of any type.
-  to_text,         // With `high` 1, a time ends with its offset, by the Transitions in `list` if there are any.
-  from_text,       // To the term's type.
+  to_text,    // With `high` 1, a time ends with its offset, by the Transitions in `list` if there are any.
+  from_text,  // To the term's type. From level 4 by the Transitions in `list`, or with `high` 1 an interval's days.
   whole_quotient,  // Of two cells, towards zero.
   hash,            // Of a cell, with a seed.
   bucket,          // The least value of a cell's bucket in a group. `list` has the Buckets.
@@ -75,7 +75,7 @@ enum class Function : std::uint8_t {
   // The rest are in structured_calls.h. Places in arrays count from 1.
   relabel,     // The same text as the term's type.
   to_element,  // As an array has it.
-  to_array,    // With its elements cast.
+  to_array,    // With its elements cast, from level 4 by the Transitions in `list`.
   array_size,
   has_element,  // One that is not null.
   element,

@@ -45,18 +45,50 @@ Result<Constant> read_number(std::string_view text) {
   return bad_sql("{} is not a number", quoted_text(text));
 }
 
-Result<Constant> read_time(std::string_view text, Kind kind, absl::TimeZone zone) {
-  const ReadOptions options{.timezone = kind == Kind::time ? zone : absl::UTCTimeZone()};
+// The sign and the parts of an offset, of which JDBC writes one straight after a date or a time of day.
+constexpr std::string_view kOffset = R"(([+-])(\d\d?)(?::?(\d\d)(?::(\d\d))?)?)";
+
+// Takes from the text what the readers of files would not: an offset after a date, or one with seconds.
+std::optional<std::int64_t> take_odd_offset(std::string_view& text) {
+  static const re2::RE2 kOdd(fmt::format(R"((\d+-\d\d-\d\d |.*:\d\d(?:\.\d+)? ?){})", kOffset));
+  re2::StringPiece before;
+  std::array<std::string, 4> parts;
+  if (!re2::RE2::FullMatch(text, kOdd, &before, parts.data(), &parts[1], &parts[2], &parts[3])) return std::nullopt;
+  const std::optional<int> offset_s = parse_offset(parts[0] + parts[1] + (parts[2].empty() ? "" : ":" + parts[2]));
+  if (!offset_s) return std::nullopt;
+  text = trimmed({before.data(), before.size()});
+  return *offset_s + (parts[3].empty() ? 0 : std::stoi(parts[0] + parts[3]));
+}
+
+Result<Constant> read_time(std::string_view text, Kind kind, Zone zone) {
+  const ReadOptions options{.timezone = absl::UTCTimeZone()};
   std::string_view written = trimmed(text);
   if (written == "epoch") return Constant{{kind}, 0};
-  if (kind == Kind::local_time)
-    written.remove_suffix(find_time_parts(written, options).value_or(TimeParts()).offset.size());
-  const auto parse = kind == Kind::date ? parse_written_date : parse_timestamp;
-  const Result<std::int64_t> time_us = parse(trimmed(written), options);
-  if (time_us) return Constant{{kind}, *time_us};
-  return bad_sql(
-      "{} is not a time such as '2026-01-31' or '2026-01-31T12:00:00Z', with up to six digits after the point",
-      quoted_text(text));
+  const Result<TimeParts> parts = find_time_parts(written, options);
+  const std::optional<std::int64_t> offset_s = !parts ? take_odd_offset(written)
+                                               : parts->offset.empty()
+                                                   ? std::nullopt
+                                                   : std::optional<std::int64_t>(parse_offset(parts->offset));
+  if (parts) written = trimmed(written.substr(0, written.size() - parts->offset.size()));
+  const Result<std::int64_t> local_us = parse_timestamp(written, options);
+  if (!local_us) {
+    return bad_sql(
+        "{} is not a time such as '2026-01-31' or '2026-01-31T12:00:00Z', with up to six digits after the point",
+        quoted_text(text));
+  }
+  if (kind != Kind::time)
+    return Constant{{kind}, kind == Kind::date ? floor_divide(*local_us, kDayUs) * kDayUs : *local_us};
+  return Constant{
+      {kind},
+      offset_s ? *local_us - *offset_s * kSecondUs : ZoneConverter(zone, ZoneConverter::From::local)(*local_us)};
+}
+
+// Such as P1DT2H, in lower case.
+std::string iso_as_words(std::string text) {
+  static const re2::LazyRE2 kMonths{R"(^(p[^t]*\d)m)"};
+  re2::RE2::Replace(&text, *kMonths, R"(\1mon)");
+  std::erase_if(text, [](char each) { return each == 'p' || each == 't'; });
+  return text;
 }
 
 // One of the unit.
@@ -82,7 +114,7 @@ std::optional<Constant> unit_named(std::string_view name) {
   return std::nullopt;
 }
 
-// Such as '1 day 12 hours', '1.5h' or '2 days 12:00:00'.
+// Such as '1 day 12 hours', '1.5h', '2 days 12:00:00' or 'PT30H'.
 Result<Constant> read_interval(const std::string& text) {
   // Ten thousand years fit, and no sum of them overflows.
   constexpr std::int64_t kMostMonths = 120'000;
@@ -92,12 +124,14 @@ Result<Constant> read_interval(const std::string& text) {
   static const re2::LazyRE2 kSign{R"(([+-]) +)"};
   static const re2::LazyRE2 kCount{R"( *\+?(-?\d{1,19}(?:\.\d{1,6})?) *([a-z]+) *)"};
   std::string words = absl::AsciiStrToLower(text);
+  if (words.starts_with('p')) words = iso_as_words(std::move(words));
   re2::RE2::GlobalReplace(&words, *kSign, R"(\1)");
   re2::RE2::Replace(&words, *kShortClock, R"(\1\2:00\3)");
   re2::RE2::Replace(&words, *kClock, R"(\1\2h \1\3m \1\4s)");
   re2::StringPiece rest = words;
   Int128 us = 0;
   Int128 months = 0;
+  Int128 days = 0;
   bool is_sound = !rest.empty();
   for (std::string number, name; is_sound && re2::RE2::Consume(&rest, *kCount, &number, &name);) {
     const Constant count = read_exact(number).value_or(Constant());
@@ -105,18 +139,23 @@ Result<Constant> read_interval(const std::string& text) {
     const Int128 one = power_of_ten(count.type.scale);
     const Int128 length = count.value.value_or(0) * (unit ? unit->value.value_or(0) + unit->months : 0);
     (unit && unit->months != 0 ? months : us) += length / one;
+    if (unit && unit->value >= kDayUs) days += length / one / kDayUs;
     is_sound = unit && length % one == 0 && std::max(us, -us) <= kMostUs && std::max(months, -months) <= kMostMonths;
   }
   if (!is_sound || !rest.empty())
     return bad_sql("{} is not an interval of whole months and microseconds, such as '1 day 12 hours'",
                    quoted_text(text));
-  return Constant{.type = {Kind::interval}, .value = us, .months = static_cast<std::int64_t>(months)};
+  return Constant{.type = {Kind::interval},
+                  .value = us,
+                  .months = static_cast<std::int64_t>(months),
+                  .days = static_cast<std::int64_t>(days)};
 }
 
 Result<Constant> read_time_of_day(const std::string& text) {
-  static const re2::LazyRE2 kClock{R"( *\d\d?:\d\d(:\d\d(\.\d+)?)? *)"};
+  static const re2::RE2 kClock(fmt::format(R"( *(\d\d?:\d\d(?::\d\d(?:\.\d+)?)?) *(?:{})? *)", kOffset));
+  std::string clock;
   const std::optional<Int128> time_us =
-      re2::RE2::FullMatch(text, *kClock) ? read_interval(text).value_or(Constant()).value : std::nullopt;
+      re2::RE2::FullMatch(text, kClock, &clock) ? read_interval(clock).value_or(Constant()).value : std::nullopt;
   if (time_us && *time_us <= kDayUs) return Constant{{Kind::time_of_day}, time_us};
   return bad_sql("{} is not a time of day such as '09:30' or '23:59:59.5'", quoted_text(text));
 }
@@ -143,7 +182,7 @@ Type type_for_quoted(Type one, Type other) {
   return yields ? other : one;
 }
 
-Result<Constant> read_as(Constant constant, Kind kind, absl::TimeZone zone) {
+Result<Constant> read_as(Constant constant, Kind kind, Zone zone) {
   if (constant.type != kText || !constant.value || kind == Kind::text || kind == Kind::unknown) return constant;
   if (kind == Kind::real) return read_real(constant.text);
   if (Type{kind}.is_number()) return read_number(without_exponent(trimmed(constant.text)));

@@ -5,7 +5,7 @@
 #include <variant>
 
 #include "base/level.h"
-#include "query/run/term.h"
+#include "query/run/zones.h"
 #include "tallyhost/abi/messages.h"
 
 namespace th::query {
@@ -58,10 +58,20 @@ struct SortKey {
 
 // The rows round a row that a window function looks at.
 struct Frame {
+  // Of the offsets between instants, so many days follow a zone's calendar.
+  struct Calendar {
+    std::int64_t start_days = 0;
+    std::int64_t end_days = 0;
+    Transitions zone;
+
+    bool operator==(const Calendar&) const = default;
+  };
+
   bool by_rows = false;  // Otherwise by the value of the sort key, and zero is all of the row's peers.
   // From the row, negative before it. Nothing is unbounded.
   std::optional<std::int64_t> start;
   std::optional<std::int64_t> end;
+  Since<kPinningLevel, Calendar> calendar;
 
   bool operator==(const Frame&) const = default;
 };

@@ -96,7 +96,7 @@ std::optional<Int128> StructuredCall::operator()(const Call::Arguments& args, st
     return cell_of(static_cast<float>(number));
   }
   if (function_ == to_array) {
-    const std::optional<std::string> array = read_array(args[0].text, term_.type);
+    const std::optional<std::string> array = read_array(args[0].text, first_, term_.type, term_.list);
     if (!array) return std::nullopt;
     out += *array;
   }

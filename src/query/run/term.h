@@ -16,14 +16,14 @@ enum class Kind : std::uint8_t {
   real,   // See cell_of().
   boolean,
   text,      // A code of a dictionary.
-  time,      // Microseconds since 1970.
+  time,      // An instant, in microseconds since 1970.
   date,      // The time at which it begins.
-  interval,  // Microseconds. A constant may also have months, in `high`.
+  interval,  // Microseconds, with 24 hours for a day. A constant has its months and its days in `high`.
   unknown,   // Only the word NULL.
   // Of exact numbers, or computed from such quotients and exact numbers. It is the nearest `real`, beside which the
   // evaluator keeps the exact value. As a key or in a relation it is a text: see packing_step.h.
   quotient,
-  local_time,   // What a clock shows in the session's zone. In UTC that is a `time`.
+  local_time,   // What a clock shows, as if it were in UTC.
   time_of_day,  // Microseconds since midnight.
 };
 
@@ -36,6 +36,9 @@ struct Type {
   bool is_time() const { return kind == Kind::time || kind == Kind::date || kind == Kind::local_time; }
   bool operator==(const Type&) const = default;
 };
+
+inline constexpr Type kInstant{Kind::time};
+inline constexpr Type kLocalTime{Kind::local_time};
 
 inline constexpr int kMostDigits = 36;
 // Beyond every value. One that leaves a host must also fit 64 bits.

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "query/run/calendar.h"
 #include "query/run/sort.h"
 #include "tallyhost/abi/real_sum.h"
 
@@ -17,7 +18,17 @@ struct Range {
   std::int64_t end = 0;
 };
 
-// The aggregate of a frame whose ends move only forwards.
+// By how much so many days of the zone's calendar, from this instant on, are longer than 24 hours each.
+Int128 shift_of_clocks(Zone zone, Int128 instant, Int128 days) {
+  const auto convert = [zone](ZoneConverter::From from, Int128 time_us) {
+    return ZoneConverter(zone, from)(static_cast<std::int64_t>(std::clamp<Int128>(time_us, INT64_MIN, INT64_MAX)));
+  };
+  const Int128 local = convert(ZoneConverter::From::utc, instant) + days * kDayUs;
+  return convert(ZoneConverter::From::local, local) - instant - days * kDayUs;
+}
+
+// The aggregate of a frame whose ends move only forwards. As in PostgreSQL, one that a change of clocks would take back
+// stays.
 class Slider {
  public:
   Slider(Fold fold, const Values& values, Rows rows) : fold_(fold), values_(values), rows_(rows) {
@@ -149,9 +160,12 @@ class Partition {
       return is_end ? peers_[place].end : peers_[place].start;
     const SortKey sort = plan_.sorts[0];
     const Values& keys = input_[sort.column];
+    const int direction = sort.descending ? -1 : 1;
+    if (const std::int64_t days = is_end ? frame.calendar->end_days : frame.calendar->start_days; days != 0)
+      offset += direction * shift_of_clocks(frame.calendar->zone, keys.cells[rows_[place]], Int128{direction} * days);
     const auto is_before = [&](Row row) {
       if (keys.flags[row] != 0) return sort.nulls_first;
-      const Int128 distance = (keys.cells[row] - keys.cells[rows_[place]]) * (sort.descending ? -1 : 1);
+      const Int128 distance = (keys.cells[row] - keys.cells[rows_[place]]) * direction;
       return is_end ? distance <= offset : distance < offset;
     };
     return std::ranges::partition_point(rows_, is_before) - rows_.begin();

@@ -11,6 +11,7 @@ namespace th::query {
 // The rules of a time zone as a plan carries them, so that hosts need no tzdata and all agree. Each item has the second
 // from which an offset holds, and that offset. They end with the year 2128, and later years repeat the last 28.
 using Transitions = std::vector<std::int64_t>;
+using Zone = std::span<const std::int64_t>;  // Of those. None is UTC.
 
 // From this machine's tzdata.
 Result<absl::TimeZone> find_zone(const std::string& name);

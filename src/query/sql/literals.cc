@@ -171,7 +171,7 @@ std::optional<Literal> take_literal(std::string_view& rest) {
   return literal;
 }
 
-bool is_given(std::string_view text) { return text.size() > 1 && text[0] == '$' && is_digit(text[1]); }
+bool starts_given(std::string_view text) { return text.size() > 1 && text[0] == '$' && is_digit(text[1]); }
 
 std::span<const Literal> literals_in(const Parameter& given) {
   if (const auto* const list = std::get_if<std::vector<Literal>>(&given)) return *list;
@@ -184,11 +184,37 @@ bool is_exact(Oid type) {
 }
 
 // A string may still stand for any type, as a quoted constant does.
-std::string_view cast_to(Oid type) {
+std::string cast_to(Oid type) {
+  if (const PgType* const element = find_element_type(type)) {
+    const std::string cast = cast_to(element->oid);
+    return cast.empty() ? cast : cast + "[]";
+  }
   const PgType* const known = find_pg_type(type == oid::kFloat4 ? oid::kFloat8 : type);
   const bool is_cast = known != nullptr && (is_exact(type) || std::string_view("BDT").contains(known->category) ||
                                             known->oid == oid::kFloat8);
-  return is_cast ? known->name : "";
+  return std::string(is_cast ? known->name : "");
+}
+
+// As in date '2026-01-31'. It gives the cast that means the same.
+std::string take_type_before(std::string_view& rest) {
+  static const re2::LazyRE2 kType{R"((?i)(date|timestamptz|time|timestamp(?: with(?:out)? time zone)?)\s+')"};
+  re2::StringPiece ahead = rest;
+  std::string type;
+  if (rest.empty() || !absl::ascii_isalpha(rest[0]) || !re2::RE2::Consume(&ahead, *kType, &type)) return "";
+  take(rest, rest.size() - ahead.size() - 1);
+  return "::" + type;
+}
+
+std::string_view take_casts(std::string_view& rest) {
+  static const re2::LazyRE2 kCasts{
+      R"((?i)(?:::\w+(?: precision| varying)?(?:\(\d+(?:, ?\d+)?\))?(?: with(?:out)? time zone)?){1,4})"};
+  re2::StringPiece ahead = rest;
+  return take(rest, rest.starts_with(':') && re2::RE2::Consume(&ahead, *kCasts) ? rest.size() - ahead.size() : 0);
+}
+
+bool ends_with_array_test(std::string_view shape) {
+  static const re2::LazyRE2 kTest{R"((?i)\b(any|all|some) ?\( ?array ?\[$)"};
+  return re2::RE2::PartialMatch(shape.substr(shape.size() - std::min<std::size_t>(shape.size(), 16)), *kTest);
 }
 
 }  // namespace
@@ -289,7 +315,7 @@ Result<> Lifted::take_token(std::string_view& rest) {
   } else if (rest[0] == '"') {
     if (quoted_size(rest) == 0) return bad_sql("a name in double quotes does not close");
     TH_TRY(add_name(take(rest, quoted_size(rest)), is_alias));
-  } else if (is_given(rest)) {
+  } else if (starts_given(rest)) {
     TH_TRY(take_given(rest));
   } else if (rest[0] == '$' || rest[0] == '?') {
     return unsupported(fmt::format("a {} that is not a parameter such as $1", rest[0]));
@@ -304,7 +330,8 @@ Result<> Lifted::take_token(std::string_view& rest) {
     TH_TRY(add_name(sized.empty() ? word : sized, is_alias && !rest.starts_with(')') && !rest.starts_with('(')));
   } else {
     shape_ += take(rest, 1);
-    if (may_open_list && shape_.back() == '(' && take_list(rest)) shape_ += ')';
+    if (may_open_list && shape_.back() == '(') return take_list(rest, ')');
+    if (shape_.back() == '[' && ends_with_array_test(shape_)) return take_list(rest, ']');
   }
   return {};
 }
@@ -315,9 +342,11 @@ Result<Lifted::Given> Lifted::find_given(std::string_view& rest) {
   if (!absl::SimpleAtoi({name.data() + 1, name.size() - 1}, &number) || number == 0 ||
       number > (given_.are_unknown ? kMostParameters : given_.values.size()))
     return bad_sql("the parameter {} has no value, as \"params\" has {}", quoted_text(name), given_.values.size());
-  highest_parameter_ = std::max(highest_parameter_, number);
+  uses_.resize(std::max(uses_.size(), number));
+  ++uses_[number - 1];
   const Oid type = number <= given_.types.size() ? given_.types[number - 1] : 0;
-  if (given_.are_unknown) return Given{Literal{true, fmt::format("{}{}", kPlaceholder, number)}, cast_to(type)};
+  if (given_.are_unknown && (type != 0 || number > given_.values.size()))
+    return Given{Literal{true, fmt::format("{}{}", kPlaceholder, type != 0 ? kSomeValue : number)}, cast_to(type)};
   for (const Literal& literal : literals_in(given_.values[number - 1])) {
     if (!simdjson::validate_utf8(literal.text)) return bad_sql("the parameter {} is not UTF-8", name);
     given_bytes_ += literal.text.size() + 8;
@@ -326,11 +355,14 @@ Result<Lifted::Given> Lifted::find_given(std::string_view& rest) {
   Given given{given_.values[number - 1], cast_to(type)};
   // A cast would round 1.5 to an integer.
   if (auto* const number_given = std::get_if<Literal>(&given.value); number_given != nullptr && is_exact(type)) {
-    *number_given = {false, without_exponent(number_given->text)};
+    *number_given = {false, without_exponent(trimmed(number_given->text))};
     given.cast = "";
   }
   auto* const list = std::get_if<std::vector<Literal>>(&given.value);
-  if (list != nullptr && type == find_pg_type(oid::kNumeric)->array) {
+  if (const PgType* const element = find_element_type(type); element != nullptr && is_exact(element->oid)) {
+    const bool has_numbers = list != nullptr && !list->empty();
+    if (has_numbers || (element->oid == oid::kNumeric && std::holds_alternative<Literal>(given.value))) given.cast = "";
+    if (!has_numbers) return given;
     for (Literal& item : *list) item.text = without_exponent(item.text);
   }
   return given;
@@ -345,6 +377,7 @@ Result<> Lifted::take_given(std::string_view& rest) {
     shape_ += *truth ? " true " : " false ";
   } else {
     if (std::holds_alternative<std::vector<Literal>>(value)) arrays_.push_back(ends_.size());
+    given_as_such_.push_back(ends_.size());
     std::ranges::copy(literals_in(value), std::back_inserter(literals_));
     end_parameter();
   }
@@ -352,36 +385,46 @@ Result<> Lifted::take_given(std::string_view& rest) {
   return {};
 }
 
-// A time keeps its cast, as a date is not read like one.
-std::optional<Literal> Lifted::take_item(std::string_view& rest) {
-  if (!is_given(rest)) return take_literal(rest);
-  const Given given = find_given(rest).value_or(Given());
-  const auto* const literal = std::get_if<Literal>(&given.value);
-  return literal != nullptr && !given.cast.starts_with("time") ? std::optional(*literal) : std::nullopt;
+// A time keeps the cast of its type, as a date is not read like one.
+std::optional<Lifted::Item> Lifted::take_item(std::string_view& rest) {
+  const bool is_negative = takes(rest, '-');
+  std::string casts = take_type_before(rest);
+  std::optional<Literal> literal;
+  if (starts_given(rest) && !is_negative) {
+    Given given = find_given(rest).value_or(Given());
+    if (auto* const one = std::get_if<Literal>(&given.value)) literal = std::move(*one);
+    if (given.cast.starts_with("time") || given.cast == "date") casts = "::" + given.cast;
+  } else {
+    literal = take_literal(rest);
+  }
+  if (!literal || (is_negative && literal->is_text)) return std::nullopt;
+  if (is_negative) literal->text.insert(0, 1, '-');
+  return Item{*std::move(literal), casts.append(take_casts(rest))};
 }
 
-// If only literals and nulls follow up to the closing bracket, it takes them and that.
-bool Lifted::take_list(std::string_view& rest) {
+// If only nulls and literals with the same casts follow up to the closing bracket, it takes them and that.
+Result<> Lifted::take_list(std::string_view& rest, char end) {
   std::string_view ahead = rest;
+  std::optional<std::string> casts;
   for (bool has_more = true, has_null = false; has_more;) {
     if (takes_null(ahead)) {
       has_null = true;
     } else {
-      const bool is_negative = takes(ahead, '-');
-      std::optional<Literal> literal = is_negative ? take_literal(ahead) : take_item(ahead);
-      if (!literal || (is_negative && literal->is_text)) break;
-      if (is_negative) literal->text.insert(0, 1, '-');
-      literals_.push_back(*std::move(literal));
+      std::optional<Item> item = take_item(ahead);
+      if (!item || casts.value_or(item->casts) != item->casts) break;
+      casts = std::move(item->casts);
+      literals_.push_back(std::move(item->literal));
     }
     has_more = takes(ahead, ',');
-    if (has_more || !takes(ahead, ')')) continue;
+    if (has_more || !takes(ahead, end)) continue;
     rest = ahead;
     end_parameter();
-    if (has_null) shape_ += ", null";
-    return true;
+    const std::string after = casts.value_or("") + (has_null ? ", null" : "") + end;
+    for (std::string_view left = after; !left.empty();) TH_TRY(take_token(left));
+    return {};
   }
   literals_.resize(ends_.back());
-  return false;
+  return {};
 }
 
 void Lifted::end_parameter() {

@@ -19,10 +19,14 @@ struct Literal {
 // What $1 stands for: null, a boolean, a literal, or the list of `= ANY($1)`.
 using Parameter = std::variant<std::monostate, bool, Literal, std::vector<Literal>>;
 
+// In the place of the number of a parameter: one whose type is known, or any other value that is not.
+inline constexpr std::uint32_t kSomeValue = UINT32_MAX;
+
 struct Parameters {
   std::span<const Parameter> values;
   std::span<const Oid> types;  // Zero, or none, leaves it to the parameter's place.
-  bool are_unknown = false;    // The statement is only described, so each becomes a placeholder.
+  // The statement is only described, so each becomes a placeholder, unless it has a value and no type.
+  bool are_unknown = false;
 };
 
 // The digits of a number such as 1E-8. Any other text stays as it is.
@@ -53,20 +57,27 @@ class Lifted {
   // Parameters count from 1.
   std::span<const Literal> literals_of(std::uint32_t parameter) const;
   bool is_array(std::uint32_t parameter) const { return std::ranges::binary_search(arrays_, parameter); }
-  // Of those that were written.
-  std::size_t highest_parameter() const { return highest_parameter_; }
+  // Whether it was written as a parameter.
+  bool is_given(std::uint32_t parameter) const { return std::ranges::binary_search(given_as_such_, parameter); }
+  // Of those that were written: how often each is, up to the highest.
+  std::span<const std::uint32_t> uses() const { return uses_; }
 
  private:
   struct Given {
     Parameter value;
-    std::string_view cast;
+    std::string cast;
+  };
+  // Of a list.
+  struct Item {
+    Literal literal;
+    std::string casts;  // As they would follow it.
   };
 
   Result<> take_token(std::string_view& rest);
-  bool take_list(std::string_view& rest);
+  Result<> take_list(std::string_view& rest, char end);
   Result<> take_given(std::string_view& rest);
   Result<Given> find_given(std::string_view& rest);
-  std::optional<Literal> take_item(std::string_view& rest);
+  std::optional<Item> take_item(std::string_view& rest);
   void end_parameter();
   Result<> add_name(std::string_view written, bool is_alias);
 
@@ -76,7 +87,8 @@ class Lifted {
   };
 
   Parameters given_;  // Only within from().
-  std::size_t highest_parameter_ = 0;
+  std::vector<std::uint32_t> uses_;
+  std::vector<std::uint32_t> given_as_such_;
   std::size_t given_bytes_ = 0;  // Of all their uses.
   std::string shape_;
   std::vector<LongName> long_names_;
