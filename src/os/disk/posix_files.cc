@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "env/disk_faults.h"
@@ -66,6 +67,8 @@ class PosixFile final : public File {
     const auto [begin, end] = first_reads().mark(path_hash_, offset, offset + out.size());
     will_read(begin, end - begin);
     if (copy_cached(offset, out)) return true;
+    // A tmpfs or an overlay does not tell what is cached. To call that a miss would make every read one.
+    if (!tells_cached_) return read(offset, out).has_value();
     first_reads().note_miss();
     return false;
   }
@@ -106,14 +109,18 @@ class PosixFile final : public File {
 
  private:
   bool copy_cached(std::uint64_t offset, std::span<char> out) const {
+    if (!tells_cached_) return false;
     const iovec whole{out.data(), out.size()};
-    return preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT) == std::ssize(out);
+    const ssize_t count = preadv2(descriptor_.get(), &whole, 1, static_cast<off_t>(offset), RWF_NOWAIT);
+    if (count < 0 && errno == EOPNOTSUPP) tells_cached_ = false;
+    return count == std::ssize(out);
   }
 
   Descriptor descriptor_;
   std::string path_;
   std::uint64_t path_hash_ = std::hash<std::string>()(path_);
   std::shared_ptr<ReadsUnderWay> reads_;
+  mutable std::atomic<bool> tells_cached_ = true;
 };
 
 Result<> sync_names(const fs::path& folder) {

@@ -1,6 +1,7 @@
 #include "os/disk/posix_files.h"
 
 #include <gmock/gmock.h>
+#include <sys/mman.h>
 
 #include "os/disk/boot_memory.h"
 #include "os/disk/local_files.h"
@@ -31,6 +32,20 @@ TEST(PosixFiles, KeepsTheContractOfFileSystem) {
   EXPECT_EQ(bytes, "hell!");
   EXPECT_EQ(file->read(1, bytes).error().code, Code::corrupt);
   EXPECT_GT(files.free_bytes().value(), 0);
+}
+
+TEST(PosixFiles, AFileInMemoryIsAlwaysCached) {
+  const int number = memfd_create("file", MFD_CLOEXEC);
+  const Descriptor descriptor(number);
+  PosixFiles files("/proc/self/fd");
+  const auto file = files.open(std::to_string(number), FileSystem::Mode::update).value();
+  ASSERT_TRUE(file->write(0, "hello"));
+  for (int read = 0; read < 2; ++read) {
+    Bytes bytes(4, '\0');
+    EXPECT_TRUE(file->read_cached(1, bytes));
+    EXPECT_EQ(bytes, "ello");
+    EXPECT_FALSE(file->read_cached(2, bytes));
+  }
 }
 
 TEST(DataFolder, IsMadeAndHeldByOneNodeAtATime) {
