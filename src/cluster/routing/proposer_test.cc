@@ -94,6 +94,14 @@ TEST_F(Routing, WritesRideOutAPauseAndACrash) {
   EXPECT_TRUE(bed_.submit(outsider_, {{kGroup, "y"}}, 200ms)[0]);
 }
 
+TEST(OneReplica, WritesFindAWayAroundACutLink) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(5, 10, /*replicas=*/1));
+  bed.world.net().cut(NodeId(2), NodeId(4));
+  EXPECT_TRUE(bed.write_everywhere(2, "x"));
+  EXPECT_TRUE(bed.write_everywhere(4, "y"));
+}
+
 TEST_F(Routing, ASlowHostIsNotSentTheCommandAgain) {
   count_proposals();
   bed_.host(leader_).stall(Pool::apply);

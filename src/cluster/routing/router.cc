@@ -1,5 +1,7 @@
 #include "cluster/routing/router.h"
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/contains.h"
 #include "base/limits.h"
@@ -136,6 +138,26 @@ void Router::note_vouch(NodeId leader, NodeId follower) {
   silence.vouched_at = now;
 }
 
+void Router::guess_detour(NodeId leader) {
+  const auto is_silent = [this](NodeId node) {
+    const auto found = silent_.find(node);
+    return found != silent_.end() &&
+           context_.env.loop.now() - found->second.since >= context_.env.limits.doubt_host_after;
+  };
+  if (!is_silent(leader)) return;
+  Silence& silence = silent_.at(leader);
+  const auto will_do = [&](NodeId node) {
+    const auto found = context_.catalog->nodes.find(node);
+    return node != context_.env.self && !is_silent(node) && found != context_.catalog->nodes.end() &&
+           found->second.up();
+  };
+  if (will_do(silence.via)) return;
+  const auto nodes = context_.catalog->nodes | std::views::keys;
+  const auto other = std::ranges::find_if(nodes, will_do);
+  const NodeId via = other != nodes.end() ? *other : NodeId();
+  if (std::exchange(silence.via, via) != via) changed();
+}
+
 void Router::changed() {
   if (std::exchange(change_pending_, true)) return;
   context_.env.loop.at_end_of_turn([this] {
@@ -156,9 +178,10 @@ void Router::ask(const std::vector<GroupId>& groups) {
   std::map<NodeId, cluster::WhoLeads> questions;
   for (const GroupId group : groups) {
     if (leader(group) != context_.env.self) silent_.try_emplace(leader(group), context_.env.loop.now());
-    for (const NodeId node : context_.catalog->holders(group)) {
-      questions[node].known.emplace_back(group, guesses_[group.value].term);
-    }
+    const auto holders = context_.catalog->holders(group);
+    for (const NodeId node : holders) questions[node].known.emplace_back(group, guesses_[group.value].term);
+    const auto is_an_end = [&](NodeId node) { return node == leader(group) || node == context_.env.self; };
+    if (leader(group) != context_.env.self && std::ranges::all_of(holders, is_an_end)) guess_detour(leader(group));
   }
   for (const auto& [node, question] : questions) context_.bus.send(node, question);
 }

@@ -16,7 +16,8 @@ namespace th {
 // a group hears of the election one message after it ends, without polling.
 //
 // A doubted leader that stays silent while a follower still names it is taken to be cut off from this node alone. The
-// way to it then goes through that follower, until the leader is heard again.
+// way to it then goes through that follower, until the leader is heard again. Where a group has no follower to ask, it
+// goes through any node that is up.
 class Router {
  public:
   explicit Router(cluster::Context context);
@@ -84,6 +85,7 @@ class Router {
   void ask(const std::vector<GroupId>& groups);
   void ask_again();
   void note_vouch(NodeId leader, NodeId follower);
+  void guess_detour(NodeId leader);
   void answer(NodeId from, const cluster::WhoLeads& question);
   void on_local_change(GroupId group, LeaderHint hint);
   void announce();
