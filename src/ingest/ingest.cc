@@ -147,11 +147,13 @@ Result<> Ingest::hold(Job& job, std::size_t size_bytes) {
   job.held_bytes = wanted;
   job.large = large;
   held_bytes_ += wanted;
+  ++held_jobs_;
   if (large) large_held_bytes_ += wanted;
   return {};
 }
 
 void Ingest::release(Job& job) {
+  if (job.held_bytes > 0) --held_jobs_;
   if (job.large) large_held_bytes_ -= job.held_bytes;
   held_bytes_ -= std::exchange(job.held_bytes, 0);
 }
@@ -175,6 +177,7 @@ Result<> Ingest::admit(std::span<const Proposal> proposals) const {
 }
 
 bool Ingest::is_crowded(const Job& job) const {
+  if (held_jobs_ > env_.limits.http_connections / 2) return true;
   const std::uint64_t room = env_.limits.write_bodies_bytes;
   return job.large ? large_held_bytes_ > std::max<std::uint64_t>(room / 8 * 3, job.held_bytes)
                    : held_bytes_ > room / 2 && held_bytes_ - large_held_bytes_ > room / 8;

@@ -46,7 +46,8 @@ class Ingest {
   void parse(const JobPtr& job);
   // Whether the partitions have time for these commands too. With none, whether they have time for any.
   Result<> admit(std::span<const Proposal> proposals) const;
-  // Whether writes of its kind, large or small, hold over half of what hold() grants them.
+  // Whether writes of its kind, large or small, hold over half of what hold() grants them, or all writes half of
+  // the node's connections.
   bool is_crowded(const Job& job) const;
   // Refuses a write for an overdue partition that would take the room which is left to the other partitions.
   Result<> leave_room(const Job& job) const;
@@ -90,6 +91,7 @@ class Ingest {
   std::shared_ptr<const Catalog> noted_;
   Instant started_;
   std::uint64_t held_bytes_ = 0;
+  std::uint64_t held_jobs_ = 0;      // Each has a connection.
   std::size_t promised_shares_ = 0;  // Of the writes that have been admitted, and not yet been given to the proposer.
   std::uint64_t large_held_bytes_ = 0;  // The part of held_bytes_ that large bodies have.
   // Room that smaller bodies leave free for the retry of a very large one, which was refused for lack of it.

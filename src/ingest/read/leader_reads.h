@@ -35,8 +35,16 @@ class LeaderReads {
 
   void ask(Request request, Instant deadline, Done<Reply> done, ReadLine::GivenUp given_up = {}) {
     const std::pair kind(request.partition(), request.is_large());
-    const auto asking =
-        asking_.try_emplace(kind, env_.loop, kind.second ? kPlacesForLargeReads : kPlacesForSmallReads).first;
+    const auto [asking, is_first] =
+        asking_.try_emplace(kind, env_.loop, kind.second ? kPlacesForLargeReads : kPlacesForSmallReads);
+    // Each has a connection, and those for partitions that are down must leave some for all other requests.
+    if (!is_first && open_ > env_.limits.http_connections / 8 && env_.loop.now() - asking->second.moved > patience_)
+      return done(no_leader(request));
+    ++open_;
+    done = [this, done = std::move(done)](Result<Reply> reply) mutable {
+      --open_;
+      done(std::move(reply));
+    };
     // The last quarter is for the read itself. Otherwise a long line would start each one too late.
     const Duration longest_wait = std::max(deadline - env_.loop.now(), Duration{}) * 3 / 4;
     auto go_on = [this, asking, deadline, too_late = env_.loop.now() + longest_wait, served = asking->second.served,
@@ -47,7 +55,10 @@ class LeaderReads {
       }
       send(std::move(request), deadline, {patience_},
            [this, asking, done = std::move(done)](Result<Reply> reply) mutable {
-             if (reply || reply.error().reason != "no_leader") ++asking->second.served;
+             if (reply || reply.error().reason != "no_leader") {
+               ++asking->second.served;
+               asking->second.moved = env_.loop.now();
+             }
              asking->second.line.leave();
              if (asking->second.line.is_idle()) asking_.erase(asking);
              done(std::move(reply));
@@ -63,9 +74,10 @@ class LeaderReads {
   static constexpr Duration kRetryGap = 25ms;
 
   struct Asking {
-    Asking(Loop& loop, unsigned places) : line(loop, places) {}
+    Asking(Loop& loop, unsigned places) : line(loop, places), moved(loop.now()) {}
     ReadLine line;
     std::uint64_t served = 0;  // Reads that a leader has answered or refused.
+    Instant moved;             // When it last did.
   };
 
   struct Attempt {
@@ -146,6 +158,7 @@ class LeaderReads {
   Cluster& cluster_;
   Duration patience_;
   Read read_;
+  std::uint64_t open_ = 0;                                 // In all lines of `asking_`.
   std::map<std::pair<PartitionId, bool>, Asking> asking_;  // Also by whether the reads are large. None is idle.
   ReadLine serving_small_{env_.loop, kPlacesForSmallReads};
   ReadLine serving_large_{env_.loop, kPlacesForLargeReads};
