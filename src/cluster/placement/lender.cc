@@ -26,7 +26,7 @@ constexpr Duration kBetweenOffers = 1s;
 constexpr int kLeastLoan = 6;  // In units of Limits::steady_after.
 constexpr int kMostPatience = 8;
 constexpr double kBusiestAfterARecall = 0.75;
-// With more, what calls read left the page cache of a true host. It must bear as many when a zone is lost.
+// With more, what calls read left the page cache of a true host.
 constexpr double kMostShares = 1.5;
 constexpr std::size_t kRecallsForAShare = 4;
 
@@ -67,7 +67,9 @@ void Lender::on_leader_change(GroupId group, LeaderHint hint) {
 
 bool Lender::may_lend() const {
   const double busy_percent = 100 * (strain_.calls() + strain_.stopped());
-  return strain_.calls() > 0 && busy_percent >= static_cast<double>(context_.env.limits.balance_above_percent);
+  // A host that waits for its disk is as full as one without a free core.
+  const double full_percent = std::max(busy_percent, meter_.disk_delay() > tolerated_wait() ? 100.0 : 0.0);
+  return strain_.calls() > 0 && full_percent >= static_cast<double>(context_.env.limits.balance_above_percent);
 }
 
 void Lender::look(Instant due) {
@@ -75,7 +77,7 @@ void Lender::look(Instant due) {
   const LoadMeter::Times before = std::exchange(times_, meter_.times());
   const bool ends_window = strain_.add({.span = now - std::exchange(looked_at_, now),
                                         .late = std::max(now - due, 0us),
-                                        .queued = meter_.queueing_delay(),
+                                        .queued = std::max(meter_.queueing_delay(), meter_.disk_delay()),
                                         .calls = times_.calls - before.calls,
                                         .loop = times_.loop - before.loop,
                                         .weight = led_weight()});
@@ -140,9 +142,19 @@ double Lender::led_weight() const {
 
 // ---- Asking
 
+// The partitions that it leads for hosts which cannot. They take no places, or a lost zone would take them all.
+std::int64_t Lender::inherited() const {
+  const Catalog& catalog = *context_.catalog;
+  return std::ranges::count_if(led_ | std::views::keys, [&](GroupId group) {
+    if (group.value >= catalog.placement.size() || catalog.prefers(group, context_.env.self)) return false;
+    const std::optional<GroupStatus> status = context_.replicas.status(group);
+    return status && contains(status->lagging, catalog.placement[group.value].front());
+  });
+}
+
 Room Lender::room_for(const std::vector<GroupId>& groups) {
   const double share = context_.catalog->partitions / std::max(static_cast<double>(homes_.size()), 1.0);
-  const std::int64_t most_led = std::llround(kMostShares * share);
+  const std::int64_t most_led = std::llround(kMostShares * share) + inherited();
   // A slow host looks well once it has lent enough.
   const bool is_resting = !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
   Room room{.wait_us = std::max(strain_.wait(), strain_.lasting_wait()).count(),

@@ -26,6 +26,7 @@ class Lender {
   double weight_of(GroupId group) const;
   double led_weight() const;
   Duration tolerated_wait() const;
+  std::int64_t inherited() const;
   Room room_for(const std::vector<GroupId>& groups);
   void ask(const std::map<NodeId, AskRoom>& questions, Fn<void(std::map<NodeId, Room>)> done);
   void seek_borrowers();

@@ -16,8 +16,9 @@ class Lending : public testing::Test {
     ASSERT_TRUE(bed.start(kNodes, partitions));
     for (std::uint32_t id = 1; id <= kNodes; ++id) {
       Host& host = hosts[id];
-      bed.cluster(id).meter().watch(
-          {.busy_with_calls = [&host] { return host.busy; }, .queueing_delay = [&host] { return host.queue; }});
+      bed.cluster(id).meter().watch({.busy_with_calls = [&host] { return host.busy; },
+                                     .queueing_delay = [&host] { return host.queue; },
+                                     .disk_delay = [&host] { return host.disk_delay; }});
     }
     work();
     bed.world.run_for(3s);
@@ -62,6 +63,7 @@ class Lending : public testing::Test {
     double slowness = 1;
     Duration queue{};
     Duration busy{};
+    Duration disk_delay{};
   };
   std::map<std::uint32_t, Host> hosts;
   double usual_busy = 0.5;
@@ -106,6 +108,30 @@ TEST_F(Lending, ASlowHostKeepsWhatItCanBearAndGetsTheRestBackOnceItIsWell) {
   bed.world.run_for(20s);
   EXPECT_EQ(partitions_led_by(kSlow), 4);
   EXPECT_EQ(bed.catalog().placement, homes);
+}
+
+TEST_F(Lending, ASlowHostLendsWhileAZoneIsAway) {
+  usual_busy = 0.3;
+  start();
+  const auto zone_of = [this](std::uint32_t id) { return bed.catalog().nodes.at(NodeId(id)).profile.zone; };
+  const auto away = zone_of(kSlow + 1);
+  ASSERT_NE(away, zone_of(kSlow));
+  std::vector<std::uint32_t> lost;
+  std::ranges::copy_if(bed.running(), std::back_inserter(lost), [&](std::uint32_t id) { return zone_of(id) == away; });
+  for (const std::uint32_t id : lost) bed.host(id).crash();
+  bed.world.run_for(7s);
+  const std::size_t before = partitions_led_by(kSlow);
+  hosts[kSlow].slowness = 3;
+  bed.world.run_for(2s);
+  EXPECT_LE(partitions_led_by(kSlow), before - 2);
+}
+
+TEST_F(Lending, AnIdleHostThatWaitsForItsDiskLends) {
+  usual_busy = 0.1;
+  start();
+  hosts[kSlow].disk_delay = 200ms;
+  bed.world.run_for(2s);
+  EXPECT_LT(partitions_led_by(kSlow), 4);
 }
 
 TEST_F(Lending, AHostWithManyPartitionsLendsThemInAFewSteps) {

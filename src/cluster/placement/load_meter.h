@@ -15,6 +15,7 @@ class LoadMeter {
     Fn<Duration()> busy = [] { return Duration(); };
     Fn<Duration()> busy_with_calls = [] { return Duration(); };
     Fn<Duration()> queueing_delay = [] { return Duration(); };
+    Fn<Duration()> disk_delay = [] { return Duration(); };  // See SumRunner.
   };
   // Since some time in the past.
   struct Times {
@@ -37,6 +38,7 @@ class LoadMeter {
   Duration worked();
   Times times();
   Duration queueing_delay() { return workers_.queueing_delay(); }
+  Duration disk_delay() { return workers_.disk_delay(); }
 
  private:
   struct Recorded {

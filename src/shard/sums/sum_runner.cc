@@ -202,6 +202,7 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
     pending->setup.has_large_sums = true;
     return conclude(std::move(pending), Served::too_costly);
   }
+  if (std::get<Again>(verdict) != Again::after_the_disk) pending->first_parked.reset();
   if (std::get<Again>(verdict) == Again::as_dear) {
     pending->setup.dear = true;
     return submit(std::move(pending));
@@ -209,9 +210,18 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
   if (std::get<Again>(verdict) == Again::after_the_making) return scan_or_wait(std::move(pending));
   TH_PROBE("sums.order_parked");
   parkings_.Increment();
+  if (pending->parkings == 0 && !pending->setup.dear && pending->setup.turn().due)
+    parked_.push_back(pending->first_parked = std::make_shared<const Instant>(pending->tried_at));
   // A busy worker's verdicts reach the loop late, and then the pause needs no wake-up of its own.
   const Instant due = pending->tried_at + kFirstParking * (1 << pending->parkings++);
   submit_after(std::max(due - env_.loop.now(), 0us), std::move(pending));
+}
+
+Duration SumRunner::disk_delay() {
+  for (; !parked_.empty(); parked_.pop_front()) {
+    if (const auto since = parked_.front().lock()) return env_.loop.now() - *since;
+  }
+  return {};
 }
 
 // A few orders scan, and are on time. If all did, the sums would get no core and all would be late for minutes.

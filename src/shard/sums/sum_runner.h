@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "shard/sums/menu_demand.h"
 #include "shard/sums/reading.h"
 #include "shard/sums/shelf.h"
@@ -30,6 +32,9 @@ class SumRunner {
   // Calls `done` on the loop, later, or else the fallback.
   void run(Setup setup, Done done, Fallback fallback);
 
+  // How long ago the oldest cheap order that has no outcome yet was first parked.
+  Duration disk_delay();
+
  private:
   struct Pending {
     Setup setup;
@@ -43,6 +48,7 @@ class SumRunner {
     Duration parked{};
     Instant tried_at;
     rows::Misses misses;
+    std::shared_ptr<const Instant> first_parked;
   };
   enum class Again : std::uint8_t { as_dear, after_the_disk, after_the_making, as_a_running_tally };
   using Verdict = std::variant<OrderRun::Outcome, Served, Again>;
@@ -63,6 +69,7 @@ class SumRunner {
   const std::shared_ptr<const void> unmade_scans_ = std::make_shared<char>();  // Each order that may_scan has a copy.
   unsigned waiting_ = 0;                                                       // For the making.
   Instant scans_rest_until_;
+  std::deque<std::weak_ptr<const Instant>> parked_;  // Oldest first.
   prometheus::Counter& orders_;
   prometheus::Counter& scans_;
   prometheus::Counter& parkings_;
