@@ -64,6 +64,12 @@ class StoredSums : public Script {
     return holders;
   }
 
+  std::vector<NodeId> hosts() {
+    std::vector<NodeId> nodes = bed.nodes();
+    std::erase_if(nodes, [&](NodeId node) { return bed.host(node).disk().paths("sums/").empty(); });
+    return nodes;
+  }
+
   void restart_all() {
     for (const NodeId node : bed.nodes()) bed.host(node).crash();
     for (const NodeId node : bed.nodes()) ASSERT_TRUE(bed.start(node));
@@ -136,7 +142,7 @@ TEST_P(StoredSums, AHostThatIsCutOffFromTheDeciderGetsTheMenu) {
 
 TEST_P(StoredSums, APurgeTakesAFiltersValueOffAllDisksForGoodAndKeepsTheSums) {
   ask_until_all_have_sums();
-  ASSERT_EQ(holders_of_the_value(), bed.nodes());
+  ASSERT_EQ(holders_of_the_value(), hosts());
 
   // The menu changes while only one node has purged.
   constexpr std::uint16_t kPurgeFiles = 811;
@@ -159,7 +165,21 @@ TEST_P(StoredSums, APurgeTakesAFiltersValueOffAllDisksForGoodAndKeepsTheSums) {
   // A caller brings it back.
   EXPECT_TRUE(is_served_from_sums());
   world.run_for(15s);
-  EXPECT_EQ(holders_of_the_value(), bed.nodes());
+  EXPECT_EQ(holders_of_the_value(), hosts());
+}
+
+TEST_P(StoredSums, AFiltersValueStaysOnTheDisksOnlyWhileItIsAskedFor) {
+  constexpr Duration kInterval = 1min;
+  world.limits().scrub_interval = kInterval;
+  ask_until_all_have_sums();
+  for (int step = 0; step < 8; ++step) {
+    ASSERT_THAT(holders_of_the_value(), testing::AllOf(testing::Not(testing::IsEmpty()), hosts()));
+    EXPECT_TRUE(is_served_from_sums());
+    world.run_for(kInterval / 2);
+  }
+  world.run_for(kInterval * 5 / 2);
+  EXPECT_THAT(holders_of_the_value(), testing::IsEmpty());
+  EXPECT_TRUE(is_served_from_sums());
 }
 
 TEST_P(StoredSums, TheyGiveWayOnAFullDiskAndComeBack) {

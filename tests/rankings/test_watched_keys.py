@@ -109,8 +109,19 @@ def test_tops_stay_exact_and_become_cheap_again(start_cluster: StartCluster, rel
     assert ledger.ask(1000, len(ledger.rows))[1] > 0
 
 
-def test_an_erased_key_leaves_the_stored_lists(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(partitions=3, limits=LIMITS | {"sums_patience": "1s"})
+def test_a_drained_node_keeps_no_watched_key(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=4, partitions=4, limits=LIMITS)
+    ledger = Ledger(cluster)
+    folder = cluster.data_dir(4) / "menu"
+    eventually(lambda: ledger.ask(0, ROWS) and (folder / "menu.derived").exists(), "a stored menu")
+    cluster.cli("drain", 4)
+    eventually(lambda: not folder.exists(), "the menu to go")
+
+
+@pytest.mark.parametrize("purges", [True, False])
+def test_an_erased_key_leaves_the_stored_lists(start_cluster: StartCluster, purges: bool) -> None:
+    scrub = {} if purges else {"scrub_interval": "10s"}
+    cluster = start_cluster(partitions=3, limits=LIMITS | {"sums_patience": "1s"} | scrub)
     ledger = Ledger(cluster)
     whale = LEADER - 1
     ledger.append([row._replace(account=whale) for row in ledger.draw(ROWS // 4)])
@@ -125,7 +136,10 @@ def test_an_erased_key_leaves_the_stored_lists(start_cluster: StartCluster) -> N
 
     eventually(lambda: count_holders(whale) == 3, "the whale to be watched")
     cluster.retrying("DELETE", f"/v1/tables/activity/rows?key={whale}").ok()
-    cluster.retrying("POST", "/v1/tables/activity/purge").ok()
+    if purges:
+        cluster.retrying("POST", "/v1/tables/activity/purge").ok()
+    else:
+        eventually(lambda: count_holders(whale) == 0, "the whale to leave the disks")
 
     def is_listed_again() -> bool:
         assert count_holders(whale) == 0

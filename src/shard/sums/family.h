@@ -19,9 +19,15 @@ struct Family {
   bool wants_large = true;  // Whether large series would pay, if it has too many keys for others. See Demand.
 };
 
-// Names a family's series under one layout, which is null without tops.
-inline std::uint64_t family_id(const SumsKey& key, const TopLayout* layout) {
-  return checksum({reinterpret_cast<const char*>(&key), sizeof key}, layout != nullptr ? layout->edition() : 0);
+// Names a family under one layout, which is null without tops.
+inline std::uint64_t family_id(const SumsKey& key, const TopLayout* layout, std::uint64_t salt = 0) {
+  return checksum({reinterpret_cast<const char*>(&key), sizeof key},
+                  salt + (layout != nullptr ? layout->edition() : 0));
+}
+
+// The name of its series in the files.
+inline std::uint64_t stored_family_id(const MenuItem& item, const TopLayout* layout) {
+  return family_id(item.key, layout, *item.salt);
 }
 
 using Columns = absl::InlinedVector<ColumnId, 8>;

@@ -48,7 +48,7 @@ void Families::verify() {
     std::erase_if(table.families,
                   [](const Family& family) { return key_of(*family.program, family.item->job) != family.item->key; });
     for (const Family& family : table.families)
-      table.signature += family_id(family.item->key, family.layouts.empty() ? nullptr : family.layouts[0].get());
+      table.signature += stored_family_id(*family.item, family.layouts.empty() ? nullptr : family.layouts[0].get());
   }
 }
 

@@ -50,7 +50,9 @@ struct MenuItem {
   // Without a window. Its ranks are the longest that keep being asked for, and its flow tells whose share of the menu
   // it takes.
   Job job;
-  Epoch asked;  // It was asked for after this. No node stores it unless that is after the last purge.
+  Epoch asked;  // It was asked for after this. See MenuFile for how long it is stored.
+  // Random, if it has filters. The files of sums name it by a hash, which without this confirms no guess of a value.
+  Since<kPinningLevel, std::uint64_t> salt;
 
   TableId table() const { return job.inputs[0].table; }
   PrincipalId principal() const { return principal_of(job.flow); }
@@ -70,7 +72,7 @@ MenuItem item_for(const Job& job, const Subject& subject);
 struct Watched {
   Digest function{};
   Bytes lists;
-  Epoch audited;  // Its keys had rows after this. No node stores it unless that is after the last purge.
+  Epoch audited;  // Its keys had rows after this. See MenuFile for how long it is stored.
 };
 
 // One edition of the menu. Immutable, and safe from any thread.

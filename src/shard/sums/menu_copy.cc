@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kFirstTickAfter = 200ms;  // And so on until the deciding node has answered.
 constexpr Duration kBetweenTicks = 10s;
+constexpr Duration kBetweenWatches = 2s;
 // The wishes of one wave of calls travel together, and those of all hosts make one edition.
 constexpr Duration kGather = 10ms;
 constexpr Duration kRetryAfter = 300ms;
@@ -64,8 +65,9 @@ MenuCopy::MenuCopy(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Dem
       replicas_(replicas),
       cluster_(cluster),
       demand_(demand),
-      file_(env),
+      file_(env, bus.epochs()),
       menu_(env.limits.partial_cache_bytes > 0 ? file_.read() : std::make_shared<const Menu>()),
+      next_watch_(env.loop),
       next_report_(env.loop),
       next_tick_(env.loop),
       next_announcement_(env.loop),
@@ -85,6 +87,7 @@ MenuCopy::MenuCopy(Env& env, Bus& bus, Replicas& replicas, Cluster& cluster, Dem
     if (is_on() && changed.edition > menu_->edition()) fetch(from);
   });
   if (env.limits.partial_cache_bytes > 0) next_tick_.start(kFirstTickAfter, [this] { tick(); });
+  next_watch_.start(kBetweenWatches, [this] { watch_partitions(); });
 }
 
 std::shared_ptr<const Menu> MenuCopy::menu() const {
@@ -159,9 +162,12 @@ Result<Menu::Edition> MenuCopy::take_report(ReportUses report) {
 }
 
 MenuPlanner& MenuCopy::planner() {
-  if (!planner_)
-    planner_.emplace(MenuPlanner::Bounds{.deploy_life = 4 * env_.limits.sums_patience}, *menu_, env_.loop.now());
-  planner_->note_purge(file_.purged());
+  const auto draw_salt = [this] { return env_.level >= kPinningLevel ? env_.loop.random() : 0; };
+  if (!planner_) {
+    planner_.emplace(MenuPlanner::Bounds{.deploy_life = 4 * env_.limits.sums_patience, .draw_salt = draw_salt}, *menu_,
+                     env_.loop.now());
+  }
+  planner_->renew_until(file_.outdated());
   return *planner_;
 }
 
@@ -219,9 +225,21 @@ void MenuCopy::adopt(std::shared_ptr<const Menu> menu) {
   }
   items_gauge_.Set(static_cast<double>(menu_->items().size()));
   demand_.set_menu(menu_);
-  file_.note_purge(*cluster_.catalog()->last_purge);
-  file_.save(menu_);
+  store();
   for (Task& listener : listeners_) listener();
+}
+
+void MenuCopy::watch_partitions() {
+  next_watch_.start(kBetweenWatches, [this] { watch_partitions(); });
+  const bool has_any =
+      std::ranges::any_of(replicas_.groups(), [](GroupId group) { return kind_of(group) == GroupKind::partition; });
+  if (std::exchange(has_partitions_, has_any) != has_any) store();
+}
+
+void MenuCopy::store() {
+  if (!has_partitions_) return;
+  file_.note_purge(*cluster_.catalog()->last_purge);
+  file_.save(*has_partitions_ && is_on() && menu_->edition() != Menu::Edition() ? menu_ : nullptr);
 }
 
 void MenuCopy::purge(Done<> done) {

@@ -28,8 +28,8 @@ class MenuCopy {
   bool decides() const;
   // On the node that decides. False if it is not taken.
   bool set_watched(Watched watched);
-  // Whether the keys are from before the last purge, and so are on no disk until they are set again.
-  bool is_due_for_audit(const Watched& watched) const { return watched.audited <= file_.purged(); }
+  // Whether the keys must be found in live rows again, in order to be stored.
+  bool is_due_for_audit(const Watched& watched) const { return watched.audited <= file_.outdated(); }
 
   // Takes the filters' values and the keys off the disk. Each item returns there once it has been asked for again.
   void purge(Done<> done);
@@ -45,6 +45,8 @@ class MenuCopy {
   void fetch(std::optional<NodeId> source);
   MenuContent content_for(const FetchMenu& request) const;
   void adopt(std::shared_ptr<const Menu> menu);
+  void watch_partitions();
+  void store();
 
   Env& env_;
   Bus& bus_;
@@ -55,6 +57,8 @@ class MenuCopy {
   mutable std::mutex mutex_;  // For the next, which only the loop changes.
   std::shared_ptr<const Menu> menu_;
   std::vector<Task> listeners_;
+  std::optional<bool> has_partitions_;  // Without any it has no sums, and stores no menu.
+  Timer next_watch_;
 
   std::optional<Menu::Edition> latest_;  // Of the deciding node, as last heard.
   bool fetching_ = false;

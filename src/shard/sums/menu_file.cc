@@ -1,6 +1,7 @@
 #include "shard/sums/menu_file.h"
 
 #include "base/codec.h"
+#include "base/limits.h"
 
 namespace th::sums {
 namespace {
@@ -25,13 +26,13 @@ std::vector<std::shared_ptr<const Part>> share(std::vector<Part> parts) {
   return shared;
 }
 
-Result<> write(FileSystem& disk, const Menu& menu, Epoch purged) {
+Result<> write(FileSystem& disk, const Menu& menu, Epoch purged, Epoch horizon) {
   StoredMenu stored{menu.edition().number, purged};
   for (const Menu::Item& item : menu.items()) {
-    if (item->asked > purged) stored.items.push_back(*item);
+    if (item->asked > horizon) stored.items.push_back(*item);
   }
   for (const Menu::Keys& keys : menu.watched()) {
-    if (keys->audited > purged) stored.watched.push_back(*keys);
+    if (keys->audited > horizon) stored.watched.push_back(*keys);
   }
   // After a restart, the copy of any node that has kept running is then the later one.
   if (stored.items.size() + stored.watched.size() < menu.hashes().size()) --stored.number;
@@ -54,8 +55,16 @@ std::shared_ptr<const Menu> MenuFile::read() {
 }
 
 void MenuFile::save(std::shared_ptr<const Menu> menu) {
-  unsaved_ = std::move(menu);
+  menu_ = std::move(menu);
+  is_unsaved_ = true;
   if (!working_ && !timer_.pending()) timer_.start(kSaveAfter, [this] { work(); });
+}
+
+Duration MenuFile::interval() const { return std::max<Duration>(env_.limits.scrub_interval, 10s); }
+
+Epoch MenuFile::horizon(Duration age) const {
+  const std::uint64_t now = epochs_.now().value;
+  return std::max(purged_, Epoch(now - std::min<std::uint64_t>(now, age.count())));
 }
 
 void MenuFile::erase(Done<> done) {
@@ -66,16 +75,21 @@ void MenuFile::erase(Done<> done) {
 void MenuFile::work() {
   timer_.cancel();
   working_ = true;
-  const std::shared_ptr<const Menu> menu = erasing_.empty() ? std::exchange(unsaved_, nullptr) : nullptr;
+  const std::shared_ptr<const Menu> menu = erasing_.empty() ? menu_ : nullptr;
+  is_unsaved_ &= !erasing_.empty();
+  if (menu) next_aging_.start(interval() / 2, [this] { save(menu_); });
   offload(
       env_, Pool::storage,
-      [&disk = env_.disk, menu, purged = purged_] { return menu ? write(disk, *menu, purged) : remove(disk); },
+      // A full disk must not keep the earlier file.
+      [&disk = env_.disk, menu, purged = purged_, horizon = horizon(2 * interval())] {
+        return menu && write(disk, *menu, purged, horizon) ? Result<>() : remove(disk);
+      },
       [this, waiting = std::exchange(erasing_, {})](const Result<>& outcome) mutable {
         working_ = false;
         if (!erasing_.empty()) {
           work();
-        } else if (unsaved_) {
-          save(unsaved_);
+        } else if (is_unsaved_) {
+          save(menu_);
         }
         for (Done<>& done : waiting) done(outcome);
       });

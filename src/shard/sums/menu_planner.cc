@@ -51,7 +51,7 @@ void MenuPlanner::take(std::vector<Use> uses, Epoch since, std::size_t hosts, In
     seat.worth += static_cast<double>(use.worth) / static_cast<double>(hosts);
     seat.used_at = now;
     rank(seat, now);
-    if (seat.item->asked > purged_ || since <= purged_) continue;
+    if (seat.item->asked > outdated_ || since <= outdated_) continue;
     TH_PROBE("menu.renewed");
     MenuItem renewed = *seat.item;
     renewed.asked = since;
@@ -73,10 +73,26 @@ void MenuPlanner::take_unlisted(Use use, Epoch since, Instant now) {
 }
 
 void MenuPlanner::admit(MenuItem item, double worth, Instant now) {
-  if (seats_.contains(item.key) || !make_room(item.principal(), worth, encode(item).size(), now)) return;
+  if (seats_.contains(item.key)) return;
+  item = salted(std::move(item));
+  if (!make_room(item.principal(), worth, encode(item).size(), now)) return;
   Seat& seat = seats_[item.key] = {.serial = ++last_serial_, .worth = worth, .used_at = now, .wanted_at = now};
   rank(seat, now);
   replace(seat, std::move(item));
+}
+
+MenuItem MenuPlanner::salted(MenuItem item) const {
+  item.salt.set(kPinningLevel, item.job.inputs[0].filters.empty() ? 0 : bounds_.draw_salt());
+  return item;
+}
+
+// One at a time, since its sums are then made again.
+void MenuPlanner::salt_an_old_item() {
+  for (auto& [key, seat] : seats_) {
+    if (*seat.item->salt != 0 || seat.item->job.inputs[0].filters.empty()) continue;
+    if (MenuItem item = salted(*seat.item); *item.salt != 0) replace(seat, std::move(item));
+    return;
+  }
 }
 
 // Kin get all of each other's filters, so that one pass makes their sums. Hosts would be slow to want some of those,
@@ -165,7 +181,7 @@ bool MenuPlanner::has_items(const Digest& function) const {
 bool MenuPlanner::set_watched(Watched watched) {
   const Digest function = watched.function;
   const Menu::Keys old = watched_.contains(function) ? watched_.at(function) : nullptr;
-  if (old && old->lists == watched.lists && old->audited > purged_) return true;
+  if (old && old->lists == watched.lists && old->audited > outdated_) return true;
   const std::size_t size_bytes = size_bytes_ - (old ? old->lists.size() : 0) + watched.lists.size();
   if (!has_items(function) || size_bytes > bounds_.size_bytes) return false;
   size_bytes_ = size_bytes;
@@ -198,6 +214,7 @@ void MenuPlanner::tidy(const Catalog& catalog, Instant now) {
     if (!stays(seat, catalog, now)) leaving.push_back(key);
   }
   for (const SumsKey& key : leaving) remove(key);
+  salt_an_old_item();
 }
 
 std::optional<Menu> MenuPlanner::take_changes(std::uint64_t number) {

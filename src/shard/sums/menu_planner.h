@@ -14,8 +14,9 @@ class MenuPlanner {
   struct Bounds {
     std::size_t items = 2048;
     std::size_t size_bytes = 16_MiB;
-    Duration idle_life = 2h;  // Outlasts a report that is asked for once an hour.
-    Duration deploy_life;     // Of an item whose artifact has yet to go live.
+    Duration idle_life = 2h;                                      // Outlasts a report that is asked for once an hour.
+    Duration deploy_life;                                         // Of an item whose artifact has yet to go live.
+    std::function<std::uint64_t()> draw_salt = [] { return 0; };  // Zero while the cluster's level has none.
   };
 
   // It goes on from this menu, and takes each item to have been asked for just now.
@@ -24,7 +25,7 @@ class MenuPlanner {
   // From one of `hosts`, which counted them after the epoch `since`.
   void take(std::vector<Use> uses, Epoch since, std::size_t hosts, Instant now);
   // Items are renewed when they are next used after this.
-  void note_purge(Epoch epoch) { purged_ = std::max(purged_, epoch); }
+  void renew_until(Epoch epoch) { outdated_ = std::max(outdated_, epoch); }
   // False if the function has no item, or the menu has no room for the keys.
   bool set_watched(Watched watched);
   // Drops the items that are idle or whose tables or artifacts have gone. Call it every few seconds.
@@ -53,6 +54,8 @@ class MenuPlanner {
   void share_with_kin(const MenuItem& item, Instant now);
   void guess(const MenuItem& function, const MenuItem& filters, Instant now);
   bool make_room(PrincipalId principal, double worth, std::size_t size_bytes, Instant now);
+  MenuItem salted(MenuItem item) const;
+  void salt_an_old_item();
   void rank(Seat& seat, Instant now);
   void amend(Seat& seat, const Job& wanted);
   void replace(Seat& seat, MenuItem item);
@@ -65,7 +68,7 @@ class MenuPlanner {
   std::map<Digest, Menu::Keys> watched_;
   std::size_t size_bytes_ = 0;
   std::uint64_t last_serial_ = 0;
-  Epoch purged_;
+  Epoch outdated_;
   Instant tidied_at_;
   bool changed_ = false;
 };

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "shard/sums/family.h"
 
 namespace th::sums {
 namespace {
@@ -66,6 +67,20 @@ TEST_F(MenuPlanning, PrincipalsTakeTurnsWithTheirMostUsefulFirst) {
   EXPECT_THAT(listed(), ElementsAre("fa", "ga", "fb", "gb", "fc"));
   take({{key("fc"), 100 * kWorthOfATable}});
   EXPECT_THAT(listed(), ElementsAre("fc", "ga", "fa", "gb", "fb"));
+}
+
+TEST_F(MenuPlanning, AGuessOfAFiltersValueDoesNotGiveTheNameOfItsSums) {
+  const auto is_guessed = [&](std::string_view name) {
+    return stored_family_id(*menu().find(key(name)), nullptr) == family_id(key(name), nullptr);
+  };
+  take({wish("fa"), wish("fb")});  // As before level 4.
+  planner.emplace(MenuPlanner::Bounds{.draw_salt = [salt = 0UL]() mutable { return ++salt; }}, menu(), now);
+  take({wish("fc")});
+  EXPECT_FALSE(is_guessed("fc"));
+  pass(10s);
+  EXPECT_NE(is_guessed("fa"), is_guessed("fb"));
+  pass(10s);
+  EXPECT_FALSE(is_guessed("fa") || is_guessed("fb"));
 }
 
 TEST_F(MenuPlanning, SteadyUseChangesNothing) {
@@ -157,7 +172,7 @@ TEST_F(MenuPlanning, RanksOnlyGrow) {
 
 TEST_F(MenuPlanning, AfterAPurgeOnlyLaterCallsRenewAnItem) {
   take({wish("fa")});
-  planner->note_purge(Epoch(20));
+  planner->renew_until(Epoch(20));
   take({{key("fa"), 1}}, Epoch(19));
   EXPECT_EQ(menu().find(key("fa"))->asked, Epoch(10));
   take({{key("fa"), 1}}, Epoch(21));

@@ -18,25 +18,25 @@ Role role_of(Edges::Tag tag) { return static_cast<Role>(tag % kRoles); }
 
 }  // namespace
 
-Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, const TopLayout* layout,
-                 std::span<const rows::TableVersion* const> tables,
+Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, std::uint64_t family,
+                 const TopLayout* layout, std::span<const rows::TableVersion* const> tables,
                  std::span<const std::shared_ptr<const Cover>> covers, rows::Misses& misses)
     : env_(env),
       setup_(setup),
       window_(subject.window),
-      family_(family_id(subject.key, layout)),
+      family_(family),
       tables_(tables),
       covers_(covers),
       misses_(misses),
       edges_(setup.job.inputs[0], misses),
       cells_(cells_for(setup.program->manifest().stages[setup.job.stage], layout)),
-      tallied_(tables.size()),
-      charged_until_(env.loop.now()) {
+      tallied_(tables.size()) {
   if (layout != nullptr && !layout->tops().empty()) tops_.emplace(setup, *layout);
   if (tops_ && PlacedEdges::suits(setup.program->manifest().stages[setup.job.stage], *layout))
     placed_.emplace(env, setup, subject, *layout, *tables[0]->layout->shape, misses);
   const auto any = std::ranges::find_if(tables, [](const auto* table) { return !table->layout->segments.empty(); });
   if (any != tables.end()) reader_.emplace(cells_, (*any)->layout->segments[0].block->cache().open_files(), &misses);
+  charged_until_ = env.loop.now();
 }
 
 void Reading::charge(std::size_t first_shard, std::size_t shards) {

@@ -21,7 +21,7 @@ class Reading final : RowSource, EmitSink {
   };
 
   // All outlive it. The tables and covers are by shard, and the layout may be null.
-  Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, const TopLayout* layout,
+  Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, std::uint64_t family, const TopLayout* layout,
           std::span<const rows::TableVersion* const> tables, std::span<const std::shared_ptr<const Cover>> covers,
           rows::Misses& misses);
 

@@ -40,10 +40,10 @@ std::uint64_t rows_within(rows::Range window, std::span<const rows::TableVersion
 }
 
 // The newest that all partitions have completed, or else the newest.
-const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts, const SumsKey& key,
+const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts, const MenuItem& item,
                                std::span<const std::shared_ptr<const Cover>> covers) {
   for (const auto& layout : layouts.size() > 1 ? layouts : layouts.first(0)) {
-    const std::uint64_t family = family_id(key, layout.get());
+    const std::uint64_t family = stored_family_id(item, layout.get());
     if (std::ranges::all_of(covers, [&](const auto& cover) { return cover->index->complete.contains(family); }))
       return layout.get();
   }
@@ -162,11 +162,11 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
     covers.push_back(TH_TRY(shelf_.open({partition, table})->cover(*tables[shard], columns, misses)));
   }
   if (!misses.empty()) return Again::after_the_disk;
-  const TopLayout* const layout = choose_layout(layouts, subject.key, covers);
+  const TopLayout* const layout = choose_layout(layouts, *item, covers);
+  const std::uint64_t family = stored_family_id(*item, layout);
 
-  Reading reading(env_, setup, subject, layout, tables, covers, misses);
+  Reading reading(env_, setup, subject, family, layout, tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
-  const std::uint64_t family = family_id(subject.key, layout);
   const bool is_large = std::ranges::any_of(covers, [&](const auto& it) { return it->index->large.contains(family); });
   if (is_large && !setup.may_run_on && !pending.is_counted) demand_->count_large(subject, tables);
   // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.

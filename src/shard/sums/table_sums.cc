@@ -150,9 +150,9 @@ std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
   std::vector<Recipe> recipes;
   for (const Family& family : wish.families) {
     const TopLayout* const newest = family.layouts.empty() ? nullptr : family.layouts[0].get();
-    const std::uint64_t later = recipes.emplace_back(family_id(family.item->key, newest), &family, newest).id;
+    const std::uint64_t later = recipes.emplace_back(stored_family_id(*family.item, newest), &family, newest).id;
     for (const auto& layout : family.layouts | std::views::drop(1)) {
-      const std::uint64_t earlier = family_id(family.item->key, layout.get());
+      const std::uint64_t earlier = stored_family_id(*family.item, layout.get());
       if (known->complete.contains(earlier) && lags_(earlier, later))
         recipes.push_back({earlier, &family, layout.get()});
     }

@@ -149,7 +149,7 @@ std::optional<TopLayout::Listed> TopAudit::choose(const Top& top, bool& is_due) 
   } else {
     const bool has_shrunk =
         2 * choice->keys.size() < old->encoded_keys().size() || choice->bucket_bits + 1 < old->bucket_bits();
-    is_due |= has_shrunk || top.choice.fails(*old) || (may_drop && scope_.is_after_purge && !top.choice.has_seen(*old));
+    is_due |= has_shrunk || top.choice.fails(*old) || (may_drop && scope_.is_outdated && !top.choice.has_seen(*old));
   }
   if (!choice) return std::nullopt;
   TopLayout::Listed listed = top.listed;

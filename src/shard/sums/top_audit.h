@@ -15,7 +15,7 @@ class TopAudit {
     std::shared_ptr<const TopLayout> newest;  // Null for a first list.
     bool is_borrowed = false;                 // That is the common one, and the job's filter may need its own.
     bool is_recent = false;                   // The latest periods alone cannot tell that a key is no longer needed.
-    bool is_after_purge = false;              // Keys that it does not meet must go.
+    bool is_outdated = false;                 // Keys that it does not meet must go.
     bool is_urgent = false;                   // See TakeSurvey.
   };
 

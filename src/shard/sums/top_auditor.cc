@@ -131,7 +131,7 @@ bool TopAuditor::consider(const Menu& menu, const SumsKey& key, std::span<const 
   if (list == own && menu_.is_due_for_audit(*menu.watched_by(key.function))) {
     const std::vector<WatchedList> lists = lists_of(menu, key.function);
     const Epoch audited = std::ranges::find(lists, key.filters, &WatchedList::filters)->audited;
-    if (menu_.is_due_for_audit({.audited = audited})) list = from_before_purge;
+    if (menu_.is_due_for_audit({.audited = audited})) list = outdated;
   }
   // A node that has just begun to decide may have just started, and its hosts too.
   const bool rests = now < deciding_since_ + unit && !schedules_.at({key.function}).is_being_made(now);

@@ -11,8 +11,9 @@ class AuditSchedule {
   // `unit` is about what it takes a host to make its sums.
   AuditSchedule(Duration unit, Instant now) : unit_(unit), changed_at_(now) {}
 
-  // A filter that uses its function's `common` list has no audits of its latest rows.
-  enum class List : std::uint8_t { none, common, own, from_before_purge };
+  // A filter that uses its function's `common` list has no audits of its latest rows. The keys of an
+  // `outdated` one may have been erased.
+  enum class List : std::uint8_t { none, common, own, outdated };
   // The caller fills in the scope's job and layout.
   std::optional<TopAudit::Scope> take_due(const std::vector<abi::Rank>& ranks, List list, Instant now);
   // After the last one that was due has come to a verdict. Otherwise it is due again, ever more rarely.
@@ -34,7 +35,7 @@ class AuditSchedule {
   Instant next_recent_;
   Instant next_whole_;
   Duration gap_{};  // Before that.
-  Instant next_after_purge_;
+  Instant next_renewal_;
 };
 
 }  // namespace th::sums

@@ -33,7 +33,7 @@ class Transcript {
 TEST(AuditSchedule, FollowsTheLatestRowsAndHeedsAPurgeAndALongerTop) {
   Transcript audits;
   EXPECT_EQ(audits.run(25, none), "0a! 10l 20l ");
-  EXPECT_EQ(audits.run(15, from_before_purge), "25a 35a ");
+  EXPECT_EQ(audits.run(15, outdated), "25a 35a ");
   EXPECT_EQ(audits.run(15, own, 100), "40a! 50l ");
 }
 
