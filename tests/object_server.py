@@ -83,16 +83,28 @@ class ObjectServer:
         """A URL under which nothing lies yet."""
         return f"s3://{BUCKET}/{secrets.token_hex(4)}"
 
-    def _ask_uploads(self, method: str, path: str) -> str:
+    def ask(self, method: str, target: str, body: str | None = None) -> str:
         signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{self.key_id}:{self.secret}"]
-        request = [
-            "-X",
-            method,
-            "-H",
-            "x-amz-content-sha256: UNSIGNED-PAYLOAD",
-            f"http://{self._address}/{path}?uploads=",
-        ]
-        return subprocess.check_output(["curl", "-fsS", "--noproxy", "127.0.0.1", *signing, *request], text=True)
+        request = ["-X", method, "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", f"http://{self._address}/{target}"]
+        if body is not None:
+            request += ["-H", "Content-Type: text/plain", "--data-raw", body]
+        command = ["curl", "-fsS", "--noproxy", "127.0.0.1", *signing, *request]
+        return subprocess.check_output(command, encoding="latin-1")
+
+    def _ask_uploads(self, method: str, path: str) -> str:
+        return self.ask(method, f"{path}?uploads=")
+
+    def make_versioned_bucket(self) -> str:
+        bucket = f"versioned-{secrets.token_hex(4)}"
+        self.ask("PUT", bucket)
+        setting = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+        self.ask("PUT", f"{bucket}?versioning=", setting)
+        return bucket
+
+    def read_versions(self, bucket: str, prefix: str) -> list[str]:
+        listed = self.ask("GET", f"{bucket}?versions=")
+        versions = re.findall("<Version>.*?<Key>(.*?)</Key>.*?<VersionId>(.*?)</VersionId>", listed)
+        return [self.ask("GET", f"{bucket}/{key}?versionId={name}") for key, name in versions if key.startswith(prefix)]
 
     def begin_upload(self, url: str) -> None:
         self._ask_uploads("POST", url.removeprefix("s3://"))

@@ -8,6 +8,7 @@ namespace th::archive {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
+constexpr int kMostNamesOfAHead = 16;  // In one round.
 
 struct Sealed {
   std::uint32_t format = 0;
@@ -65,7 +66,17 @@ Result<std::size_t> count_present(ObjectStore& store, const std::vector<std::str
   return names.size();
 }
 
-// A new writer may remove its predecessor's head between the list and the read.
+Result<Epoch> write_head(ObjectStore& store, Epoch name, const Head& head) {
+  for (int tries = 0; tries < kMostNamesOfAHead; ++tries, name = name.next()) {
+    const std::string path = name_in(kHeads, name);
+    if (!TH_TRY(store.replace(path, seal(path, encode(head))))) continue;
+    TH_TRY(remove_before(store, kHeads, name.value));
+    return name;
+  }
+  return fail(Code::io, "s3", "each request to store the archive's head had to be repeated");
+}
+
+// A writer may remove an earlier head between the list and the read.
 Result<Head> read_head(ObjectStore& store) {
   Result<Head> head = latest_head(store);
   return head || head.error().code != Code::not_found ? head : latest_head(store);

@@ -169,6 +169,9 @@ Result<std::optional<Mark>> read_mark(ObjectStore& store, const std::string& nam
 
 // How many of the objects come before the first that is missing. It lists the folder of each run of them once.
 Result<std::size_t> count_present(ObjectStore& store, const std::vector<std::string>& names);
+// Stores it under this name, or under a later one that no repeated request can take back, and gives that name. It
+// removes all earlier ones.
+Result<Epoch> write_head(ObjectStore& store, Epoch name, const Head& head);
 // An empty head if none has been written.
 Result<Head> read_head(ObjectStore& store);
 // Labels an empty store as this cluster's archive. One that is so already is a success.

@@ -48,11 +48,11 @@ bool has_filling(const LogPage& of_catalog) {
 }
 
 // A head shows that a damaged label was this one, under this key. A missing one is never put back.
-Result<> check_label(ObjectStore& store, const Label& label, Epoch writer) {
+Result<> check_label(ObjectStore& store, const Label& label, Epoch head_name) {
   const Result<Label> found = read<Label>(store, kLabelName);
   if (found == label) return {};
   if (!found && !is_unreadable(found)) return std::unexpected(found.error());
-  if (is_unreadable(found) && (read<Head>(store, name_in(kHeads, writer)) || read_label(store) == label))
+  if (is_unreadable(found) && (read<Head>(store, name_in(kHeads, head_name)) || read_label(store) == label))
     return write(store, kLabelName, label);
   if (TH_TRY(read_own_label(store, label.cluster)) == label) return {};
   return fail(Code::conflict, "replaced", "it was emptied and started anew");
@@ -88,7 +88,8 @@ Result<> remove_unnamed_past(ObjectStore& store, const Head& head, const Label& 
   TH_TRY(remove(name_in(kLogs, writer), kept.first_segment / kSegmentsOfAFolder));
   TH_TRY(remove(folder_of(head.segment_name(kept.first_segment)), kept.first_segment));
   // Last, as an old base tells the next writer that this is unfinished.
-  return clear(kBases, kept.base);
+  TH_TRY(clear(kBases, kept.base));
+  return purges ? store.remove_old_versions() : Result<>();
 }
 
 }  // namespace
@@ -131,7 +132,7 @@ void Writer::resume(Label label, Head head, const std::vector<std::string>& base
                     const std::vector<std::string>& eras) {
   context_.bus.epochs().witness(context_.cluster.catalog()->last_purge->next());
   context_.bus.epochs().witness(head.written.next());
-  id_ = context_.bus.epochs().now();
+  head_name_ = id_ = context_.bus.epochs().now();
   label_ = label;
   stored_ = head_ = std::move(head);
   head_.writers[head_.segments] = id_;
@@ -211,8 +212,8 @@ void Writer::await_silence(Duration silence, Task then) {
 
 void Writer::audit(Epoch epoch, Task then) {
   connection_->run(
-      [audit = audit_, head = head_, modules = stored_artifacts_, label = label_,
-       writer = id_](ObjectStore& store) -> Result<Lack> {
+      [audit = audit_, head = head_, modules = stored_artifacts_, label = label_, writer = id_,
+       head_name = head_name_](ObjectStore& store) -> Result<Lack> {
         Lack lack;
         const Result<Head> found = read_head(store);
         if (has_later_writer(found, writer)) return other_writer();
@@ -223,7 +224,7 @@ void Writer::audit(Epoch epoch, Task then) {
         }
         if (!lack.what.empty()) lack.first_whole = TH_TRY(audit->find_first_whole(store, head, lack.what));
         // Last, because a folder that is not mounted lacks everything and has lost nothing.
-        TH_TRY(check_label(store, label, writer));
+        TH_TRY(check_label(store, label, head_name));
         return lack;
       },
       [this, epoch, then = std::move(then)](const Lack& lack) mutable {
@@ -421,16 +422,16 @@ void Writer::store_round(Segment segment, std::optional<std::string> name, Durat
   if (!found_old_head_) head_.written_us = context_.bus.epochs().time_us();
   connection_->run(
       [segment = std::move(segment), name = std::move(name), head = head_, label = label_,
-       idle = std::exchange(idle_segment_, std::nullopt), writer = id_,
-       is_first = !has_stored_head_](ObjectStore& store) -> Result<> {
-        TH_TRY(check_label(store, label, writer));
+       idle = std::exchange(idle_segment_, std::nullopt), head_name = head_name_,
+       is_first = !has_stored_head_](ObjectStore& store) -> Result<Epoch> {
+        TH_TRY(check_label(store, label, head_name));
         if (is_first && read<Label>(store, kSpareLabelName) != label) TH_TRY(write(store, kSpareLabelName, label));
         if (idle) TH_TRY(write(store, idle->first, idle->second));
         if (name) TH_TRY(write(store, *name, segment));
-        TH_TRY(write(store, name_in(kHeads, writer), head));
-        return remove_before(store, kHeads, writer.value);
+        return write_head(store, head_name, head);
       },
-      [this, complete, pause] {
+      [this, complete, pause](Epoch head_name) {
+        head_name_ = head_name;
         stored_ = head_;
         has_stored_head_ = true;
         if (complete && head_.growing && !has_missed_purge_) covered_at_ = round_began_;

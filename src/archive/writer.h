@@ -91,6 +91,7 @@ class Writer {
   const Forerunners forerunners_;
 
   Epoch id_;
+  Epoch head_name_;  // See write_head().
   Label label_;
   Epoch first_era_;  // For a base that follows no other.
   Head head_;

@@ -25,6 +25,11 @@ class ObjectStore {
   virtual Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names);
   // Atomic and durable. One writer a name at a time.
   virtual Result<> put(const std::string& name, std::string_view bytes) = 0;
+  // A put to a name that is used again. False if a try that failed may yet be carried out, and undo a later put.
+  virtual Result<bool> replace(const std::string& name, std::string_view bytes) {
+    TH_TRY(put(name, bytes));
+    return true;
+  }
   // The parts that follow `folder` in names, sorted, each once: "7" for "logs".
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
   // Removes an object, or all under a folder, durably. A missing one is a success.
@@ -33,6 +38,8 @@ class ObjectStore {
   // that follow `folder` in their names.
   using Choice = std::function<bool(const std::string&)>;
   virtual Result<> remove_unfinished(const std::string& folder, const Choice& is_old) = 0;
+  // Where the store keeps what was removed or replaced, as a versioned bucket does.
+  virtual Result<> remove_old_versions() { return {}; }
 };
 
 // "logs/7" for "logs/7/12".

@@ -65,15 +65,14 @@ class KeyedStore final : public ObjectStore {
   }
 
   Result<> put(const std::string& name, std::string_view bytes) override {
-    if (!key_.secret) return store_->put(name, bytes);
-    const Digest salt = random_digest();
-    Header header{salt, derive(*key_.secret, "check", salt), {}};
-    Bytes object(kMark);
-    object.resize(kHeaderEnd + bytes.size());
-    TH_CHECK(run_cipher(/*encrypts=*/true, *key_.secret, header, name, bytes, &object[kHeaderEnd]));
-    std::memcpy(&object[kMark.size()], &header, sizeof header);
-    return store_->put(name, object);
+    return key_.secret ? store_->put(name, encrypt(name, bytes)) : store_->put(name, bytes);
   }
+
+  Result<bool> replace(const std::string& name, std::string_view bytes) override {
+    return key_.secret ? store_->replace(name, encrypt(name, bytes)) : store_->replace(name, bytes);
+  }
+
+  Result<> remove_old_versions() override { return store_->remove_old_versions(); }
 
   Result<Bytes> get(const std::string& name) override { return decrypt(name, TH_TRY(store_->get(name))); }
 
@@ -85,6 +84,16 @@ class KeyedStore final : public ObjectStore {
   }
 
  private:
+  Bytes encrypt(const std::string& name, std::string_view bytes) const {
+    const Digest salt = random_digest();
+    Header header{salt, derive(*key_.secret, "check", salt), {}};
+    Bytes object(kMark);
+    object.resize(kHeaderEnd + bytes.size());
+    TH_CHECK(run_cipher(/*encrypts=*/true, *key_.secret, header, name, bytes, &object[kHeaderEnd]));
+    std::memcpy(&object[kMark.size()], &header, sizeof header);
+    return object;
+  }
+
   Result<Bytes> decrypt(const std::string& name, Bytes object) const {
     const bool is_first = !name.contains('/');
     const auto damaged = [&] { return fail(Code::corrupt, "checksum", "{} is damaged", name); };

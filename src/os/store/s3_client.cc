@@ -156,6 +156,8 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
     return refusal(status, response.body);
   if (curl_header* etag = nullptr; curl_easy_header(curl, "ETag", 0, CURLH_HEADER, -1, &etag) == CURLHE_OK)
     response.etag = etag->value;
+  if (curl_header* id = nullptr; curl_easy_header(curl, "x-amz-version-id", 0, CURLH_HEADER, -1, &id) == CURLHE_OK)
+    has_met_versions_ = true;
   response.size_bytes = size_bytes;
   return response;
 }
@@ -175,6 +177,7 @@ Result<S3Client::Response> S3Client::send(const Request& request) {
        pause = std::min<Duration>(2 * pause, 2s)) {
     std::this_thread::sleep_for(pause);
     response = send_once(request, handle.get());
+    if (response) response->was_repeated = true;
   }
   lock.lock();
   idle_.push_back(std::move(handle));

@@ -26,6 +26,7 @@ class S3Client {
     Bytes body;
     std::string etag;
     std::uint64_t size_bytes = 0;  // As announced, also for HEAD.
+    bool was_repeated = false;
   };
 
   S3Client(std::string bucket, Duration patience) : bucket_(std::move(bucket)), patience_(patience) {}
@@ -33,6 +34,8 @@ class S3Client {
   // Fails with Code::not_found for a missing object, Code::conflict for a condition that does not hold, and otherwise
   // with Code::io. No error shows a credential.
   Result<Response> send(const Request& request);
+  // Whether some answer has shown that the bucket keeps versions.
+  bool has_met_versions() const { return has_met_versions_; }
 
   // By all requests so far, also by those under way.
   std::uint64_t moved_bytes() const { return moved_bytes_; }
@@ -49,6 +52,7 @@ class S3Client {
   std::atomic<std::uint64_t> moved_bytes_ = 0;
   std::mutex mutex_;
   std::vector<Handle> idle_;  // Each keeps its connection.
+  std::atomic<bool> has_met_versions_ = false;
 };
 
 }  // namespace th

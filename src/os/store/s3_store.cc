@@ -112,6 +112,10 @@ class S3Store final : public ExternalStore {
     return stored;
   }
 
+  Result<bool> replace(const std::string& name, std::string_view bytes) override {
+    return !TH_TRY(client_->send({.method = "PUT", .key = prefix_ + name, .body = bytes})).was_repeated;
+  }
+
   Result<std::vector<std::string>> list(const std::string& folder) override {
     std::vector<std::string> names;
     for (const Object& found : TH_TRY(search(folder, /*deep=*/false))) {
@@ -133,17 +137,34 @@ class S3Store final : public ExternalStore {
   }
 
   Result<> remove(const std::string& name) override {
-    const std::vector<Object> objects = TH_TRY(search(name, /*deep=*/true));
-    for (std::size_t first = 0; first < objects.size(); first += kKeysOfADelete) {
-      pugi::xml_document document;
-      pugi::xml_node keys = document.append_child("Delete");
-      keys.append_child("Quiet").text() = true;
-      for (std::size_t at = first; at < std::min(first + kKeysOfADelete, objects.size()); ++at)
-        keys.append_child("Object").append_child("Key").text() = (prefix_ + objects[at].name).c_str();
-      const std::string body = text_of(document);
-      TH_TRY(confirm({"POST", "", {{"delete", ""}}, {md5_header(body)}, body}, "DeleteResult"));
-    }
+    std::vector<Version> objects;
+    for (const Object& object : TH_TRY(search(name, /*deep=*/true))) objects.push_back({prefix_ + object.name});
+    TH_TRY(remove_all(objects));
     return name.empty() ? Result<>() : run({"DELETE", prefix_ + name});
+  }
+
+  // The markers of deletions stay, as they hold only names. A page goes once the next has been listed, since that is
+  // found by the page's last version.
+  Result<> remove_old_versions() override {
+    if (!client_->has_met_versions()) return {};
+    S3Client::Request request{.query = {{"versions", ""}, {"prefix", prefix_}}};
+    for (std::vector<Version> old;;) {
+      pugi::xml_document document;
+      Result<pugi::xml_node> listed = ask(request, "ListVersionsResult", document);
+      if (!listed && listed.error().reason == kS3Forbids)
+        listed.error().detail += "; a purge of a versioned bucket needs s3:ListBucketVersions";
+      const pugi::xml_node page = TH_TRY(listed);
+      TH_TRY(remove_all(std::exchange(old, {})));
+      for (const pugi::xml_node version : page.children("Version")) {
+        if (!version.child("IsLatest").text().as_bool(true))
+          old.push_back({version.child_value("Key"), version.child_value("VersionId")});
+      }
+      if (!page.child("IsTruncated").text().as_bool()) return remove_all(old);
+      const auto asked = request.query;
+      request.query["key-marker"] = page.child_value("NextKeyMarker");
+      request.query["version-id-marker"] = page.child_value("NextVersionIdMarker");
+      if (request.query == asked) return strange_answer();
+    }
   }
 
   // It lists the uploads of the whole bucket, since MinIO takes a prefix for a whole key.
@@ -183,6 +204,27 @@ class S3Store final : public ExternalStore {
   }
 
  private:
+  struct Version {
+    std::string key;
+    std::string id;  // Empty for the object as such.
+  };
+
+  Result<> remove_all(const std::vector<Version>& versions) {
+    for (std::size_t first = 0; first < versions.size(); first += kKeysOfADelete) {
+      pugi::xml_document document;
+      pugi::xml_node keys = document.append_child("Delete");
+      keys.append_child("Quiet").text() = true;
+      for (std::size_t at = first; at < std::min(first + kKeysOfADelete, versions.size()); ++at) {
+        pugi::xml_node object = keys.append_child("Object");
+        object.append_child("Key").text() = versions[at].key.c_str();
+        if (!versions[at].id.empty()) object.append_child("VersionId").text() = versions[at].id.c_str();
+      }
+      const std::string body = text_of(document);
+      TH_TRY(confirm({"POST", "", {{"delete", ""}}, {md5_header(body)}, body}, "DeleteResult"));
+    }
+    return {};
+  }
+
   Result<> run(const S3Client::Request& request) {
     std::ignore = TH_TRY(client_->send(request));
     return {};
