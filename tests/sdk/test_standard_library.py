@@ -47,6 +47,8 @@ BEYOND_A_LONG = {
     "long_sum": "unsigned long n = all.n.narrow() + 4294967295; return json(n + 2);",
     "accumulated": "std::vector<size_t> v(2, 2500000000); return json(std::accumulate(v.begin(), v.end(), 0UL));",
     "unsigned_to_size": "const uint64_t wide = all.n.narrow() + 5000000000; const size_t n = wide; return json(n);",
+    "size_to_long": "size_t total = all.n.narrow() + 3000000000; long shown = total; return json(shown);",
+    "unsigned_to_long": "uint32_t n = all.n.narrow() + 4294967295; long shown = n; return json(shown);",
     "exact_cast": "return json(exact_cast<long>(all.n.narrow() + 5000000000));",
 }
 REFUSED = {
@@ -55,6 +57,11 @@ REFUSED = {
     "functional_cast": ("return json(std::ptrdiff_t(all.n.value()));", "this cast can cut"),
     "cast_in_a_template": ("return json([](auto n) { return long(n); }(all.n.narrow()));", "this cast can cut"),
     "cast_of_an_enum": ("enum class Id : int64_t {}; return json(size_t(Id{all.n.narrow()}));", "this cast can cut"),
+    "cast_of_an_unsigned": ("uint32_t n = all.n.narrow(); return json(static_cast<long>(n));", "this cast can cut"),
+    "long_max": ("int64_t least = LONG_MAX; return json(least);", "the upper half"),
+    "long_min": ("int64_t most = LONG_MIN; return json(most);", "the upper half"),
+    "long_limits": ("int64_t most = std::numeric_limits<long>::min(); return json(most);", "the upper half"),
+    "size_mask": ("uint64_t n = all.n.narrow(); return json(n & ~(fees.size() - 1));", "the upper half"),
     "scanned": ('long n = 0; std::sscanf("5000000000", "%ld", &n); return json(n);', "scanf cuts"),
     "scanned_wide": ('long n = 0; std::swscanf(L"5000000000", L"%ld", &n); return json(n);', "scanf cuts"),
     "size_difference": ("const int64_t n = fees.size() - 3; return json(n);", "about 4 billion"),
@@ -131,6 +138,10 @@ KEPT = {
         "uint64_t before = all.n.narrow() + 5; int change = fees.size() - before; return json(change);",
         -3,
     ),
+    "npos_as_long": ("""long at = std::string("ab").find('c'); return json(at);""", -1),
+    "size_change": ("size_t change = fees.size() - 100002;\nlong shown = change; return json(shown);", -100000),
+    "negated_size": ("size_t n = all.n.narrow() + 100000; long back = -n; return json(back);", -100000),
+    "within_long": ("int64_t n = all.n.narrow(); return json(n <= LONG_MAX && n >= LONG_MIN);", True),
     "power_of_two": ("return json((size_t{1} << fees.size()) + (1UL << 31) + (1L << 20));", 4 + 2**31 + 2**20),
     "shifted_hash": ("return json(std::unordered_set<Fees, FeesHash>{{1, 2}, {2, 1}, {1, 2}}.size());", 2),
     "tested_match": (

@@ -28,7 +28,7 @@ struct CheckedType {
 
   std::uint32_t bits() const { return 1U << (shape >> 1); }
   bool is_signed() const { return (shape & 1) != 0; }
-  // Of an unsigned type. Its name follows, as in "'size_t' (aka 'unsigned long')" or "'unsigned int'".
+  // Of either sign. Its name follows, as in "'size_t' (aka 'unsigned long')" or "'unsigned int'".
   [[gnu::always_inline]] bool is_long() const {
     if (bits() != 32) return false;
     const char* const name = reinterpret_cast<const char*>(this + 1);
@@ -71,6 +71,13 @@ struct CheckedConversion {
 [[gnu::always_inline]] inline bool is_negative(std::uint32_t line, std::uint32_t size) {
   const std::uint64_t latest = latest_negative;
   return latest >> 32 == line && size >= static_cast<std::uint32_t>(latest) && size > INT32_MAX;
+}
+
+// Whether an unsigned number has grown too large for a long, and does not stand for a negative one or for npos.
+[[gnu::always_inline]] inline bool outgrows_long(const CheckedType* type, std::uint32_t value) {
+  if (value <= INT32_MAX) return false;
+  const auto latest = static_cast<std::uint32_t>(latest_negative);
+  return !type->is_long() || (value < SIZE_MAX - UINT16_MAX && (latest <= INT32_MAX || value < latest));
 }
 
 // As in `int change = after - before`, of wider unsigned numbers.
@@ -174,12 +181,17 @@ TH_INLINED_HANDLER(sub_overflow)(const tallyhost::detail::CheckedOperation* what
   const std::int64_t difference = std::int64_t{a} - std::int64_t{b};
   if (what->type->is_long()) tallyhost::detail::note_negative(what->place.line, static_cast<std::uint32_t>(difference));
 }
-TH_INLINED_HANDLER(negate_overflow)(const tallyhost::detail::CheckedOperation*, std::uintptr_t) {}
+TH_INLINED_HANDLER(negate_overflow)(const tallyhost::detail::CheckedOperation* what, std::uintptr_t a) {
+  if (what->type->is_long())
+    tallyhost::detail::note_negative(what->place.line, static_cast<std::uint32_t>(-std::int64_t{a}));
+}
 TH_INLINED_HANDLER(implicit_conversion)(const tallyhost::detail::CheckedConversion* what, std::uintptr_t from,
                                         std::uintptr_t to) {
   const bool makes_size = !what->to->is_signed() && what->to->is_long();
   if (what->from->bits() <= what->to->bits()) {  // Only the sign has changed.
     if (makes_size) tallyhost::detail::note_negative(what->place.line, to);
+    if (what->to->is_signed() && what->to->is_long() && tallyhost::detail::outgrows_long(what->from, to))
+      tallyhost::detail::fail_at(&what->place, "a number does not fit a long" TH_ADVICE);
     return;
   }
   if (!what->from->is_signed() && !what->to->is_signed() && !makes_size) return;
