@@ -37,11 +37,9 @@ std::string token_from(const std::string& seed, std::int64_t created_us) {
   return to_hex(sha256(seed + encode(created_us)));
 }
 
-}  // namespace
-
-Result<> list_principals(ApiParts& /*parts*/, Exchange& exchange) {
+HttpResponse render_principals(const Caller& caller) {
   Json principals = Json::array();
-  for (const auto& [name, principal] : exchange.caller.catalog->principals) {
+  for (const auto& [name, principal] : caller.catalog->principals) {
     Json entry{{"name", name}, {"admin", principal.rights.admin}};
     for (const auto& [right, subjects] : kRightLists) entry[right] = principal.rights.*subjects;
     entry["tokens"] = Json::array();
@@ -50,7 +48,13 @@ Result<> list_principals(ApiParts& /*parts*/, Exchange& exchange) {
     }
     principals.push_back(std::move(entry));
   }
-  exchange.respond(json_response({{"principals", std::move(principals)}}));
+  return json_response({{"principals", std::move(principals)}});
+}
+
+}  // namespace
+
+Result<> list_principals(ApiParts& parts, Exchange& exchange) {
+  parts.listings.answer(exchange, render_principals);
   return {};
 }
 

@@ -4,6 +4,7 @@
 
 #include "api/call_metrics.h"
 #include "api/exchange.h"
+#include "api/listings.h"
 #include "call/calls.h"
 #include "catalog/restore.h"
 #include "deploy/deployer.h"
@@ -37,6 +38,7 @@ struct ApiParts {
   Digest formation_token;  // See ApiOptions.
   archive::Archiver& archiver;
   archive::StandbyKeeper& standby;
+  Listings listings{env};
 };
 
 // A handler returns an error only if it has not taken Exchange::respond. After Code::not_found it runs once more

@@ -5,11 +5,13 @@
 
 namespace th {
 
-HttpResponse json_response(const Json& body, unsigned status) {
+HttpResponse json_text_response(std::string text, unsigned status) {
   // A change is answered with {}, so only the second header tells that from a gateway's own answer.
-  return {status,
-          {{"Content-Type", "application/json"}, {"Tallyhost-Api", "1"}},
-          body.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n'};
+  return {status, {{"Content-Type", "application/json"}, {"Tallyhost-Api", "1"}}, std::move(text) + '\n'};
+}
+
+HttpResponse json_response(const Json& body, unsigned status) {
+  return json_text_response(body.dump(-1, ' ', false, Json::error_handler_t::replace), status);
 }
 
 Result<Json> parse_object(std::string_view body, std::initializer_list<std::string_view> fields) {

@@ -9,6 +9,7 @@ namespace th {
 using Json = nlohmann::ordered_json;
 
 // Bytes that are not UTF-8 become U+FFFD.
+HttpResponse json_text_response(std::string text, unsigned status = 200);
 HttpResponse json_response(const Json& body, unsigned status = 200);
 
 // A request's body as an object that has no field but these.

@@ -44,20 +44,30 @@ Result<Deployment> deployment_by(const ApiParts& parts, const Exchange& exchange
                     .origin = std::move(origin)};
 }
 
+// Those that the caller may see. A program is null unless this node has loaded it.
+using Programs = std::map<std::string, std::shared_ptr<const Program>>;
+
+HttpResponse render_services(const Programs& programs, const Caller& caller) {
+  Json services = Json::array();
+  for (const auto& [name, program] : programs) {
+    Json entry{{"name", name}};
+    entry.update(describe(caller.catalog->services.at(name).versions.back()));
+    if (program) entry["routes"] = describe_routes(program->manifest());
+    services.push_back(std::move(entry));
+  }
+  const std::size_t hidden = caller.catalog->services.size() - services.size();
+  return json_response({{"services", std::move(services)}, {"hidden", hidden}});
+}
+
 }  // namespace
 
 Result<> list_services(ApiParts& parts, Exchange& exchange) {
-  Json services = Json::array();
+  Programs programs;
   for (const auto& [name, service] : exchange.caller.catalog->services) {
-    if (!exchange.caller.may(Need::call, name) && !exchange.caller.may(Need::deploy, name)) continue;
-    Json entry{{"name", name}};
-    entry.update(describe(service.versions.back()));
-    if (const auto program = parts.deployer.artifacts().find(service.versions.back().native))
-      entry["routes"] = describe_routes(program->manifest());
-    services.push_back(std::move(entry));
+    if (exchange.caller.may(Need::call, name) || exchange.caller.may(Need::deploy, name))
+      programs.emplace(name, parts.deployer.artifacts().find(service.versions.back().native));
   }
-  const std::size_t hidden = exchange.caller.catalog->services.size() - services.size();
-  exchange.respond(json_response({{"services", std::move(services)}, {"hidden", hidden}}));
+  parts.listings.answer(exchange, std::bind_front(render_services, std::move(programs)));
   return {};
 }
 

@@ -20,15 +20,20 @@ Result<std::string> column_in(const Json& body, const char* field) {
   return fail(Code::bad_request, "bad_schema", "a column's name must have 1 to {} bytes", kMaxColumnNameBytes);
 }
 
+HttpResponse render_tables(const Caller& caller) {
+  std::string text = R"({"tables":[)";
+  for (const auto& [name, table] : caller.catalog->tables) {
+    if (!may_see(caller, name)) continue;
+    fmt::format_to(std::back_inserter(text), R"({}{{"name":{},"schema":{}}})", text.ends_with('[') ? "" : ",",
+                   Json(name).dump(), schema_to_json(table.schema));
+  }
+  return json_text_response(std::move(text) + "]}");
+}
+
 }  // namespace
 
-Result<> list_tables(ApiParts& /*parts*/, Exchange& exchange) {
-  Json tables = Json::array();
-  for (const auto& [name, table] : exchange.caller.catalog->tables) {
-    if (may_see(exchange.caller, name))
-      tables.push_back({{"name", name}, {"schema", Json::parse(schema_to_json(table.schema))}});
-  }
-  exchange.respond(json_response({{"tables", std::move(tables)}}));
+Result<> list_tables(ApiParts& parts, Exchange& exchange) {
+  parts.listings.answer(exchange, render_tables);
   return {};
 }
 

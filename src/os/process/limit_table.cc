@@ -138,6 +138,8 @@ Limits limits_for_memory(std::uint64_t memory_bytes) {
   };
   shrink(limits.result_cache_bytes, limits.partial_cache_bytes, limits.cached_entry_bytes, limits.new_rows_bytes,
          limits.write_bodies_bytes, limits.kept_tally_bytes, limits.bodies_in_flight_bytes);
+  // A connection may hold about 100 KiB that no other limit counts: a head, a small body and a small answer.
+  limits.http_connections = std::min<std::uint64_t>(limits.http_connections, memory_mib * 1_MiB / 192_KiB);
   // A load's rate is what it has in flight over the time of one write, so a large entry node may hold more.
   const std::uint64_t growth = std::clamp<std::uint64_t>(memory_mib / kUsualMiB, 1, 4);
   limits.write_bodies_bytes *= growth;
