@@ -46,6 +46,7 @@ void hide_counts(Json& cluster) {
   for (Json& partition : cluster["partitions"]) {
     for (const char* field : {"rows", "size_bytes", "run_us"}) partition[field] = nullptr;
   }
+  for (Json& node : cluster["nodes"]) node["pooled_us"] = nullptr;
 }
 
 Json describe(const NodeInfo& info, const NodeReport& node) {
@@ -63,7 +64,8 @@ Json describe(const NodeInfo& info, const NodeReport& node) {
           {"slow", node.slow},
           {"joined", node.joined},
           {"clock_us", node.reachable ? Json(node.wall_us) : Json()},
-          {"free_bytes", node.free_bytes}};
+          {"free_bytes", node.free_bytes},
+          {"pooled_us", *node.pooled_us}};
 }
 
 Json describe_standby(const Catalog& catalog, const std::optional<ArchiveReport>& report) {

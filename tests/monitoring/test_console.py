@@ -1,5 +1,6 @@
 """What `status` and the console say when things go wrong, and when they do not."""
 
+import hmac
 import json
 import re
 import time
@@ -182,3 +183,25 @@ def test_figures_are_whole_on_a_phone_and_latency_is_fine_near_the_deadline(clus
     assert page.evaluate("document.documentElement.scrollWidth") <= 390
     median = eventually(lambda: cells(page, "#routes"))[0][5]
     assert abs(float(median.removesuffix(" ms")) - 427) <= 25
+
+
+def test_the_monitoring_token_shows_the_state_of_a_healthy_cluster(cluster, page):
+    secret = (cluster.dir / "secret").read_bytes().strip()
+    page.command("Page.navigate", url=cluster.url(1))
+    eventually(lambda: page.text("#sign-in"))
+    page.submit("#sign-in", hmac.digest(secret, b"tallyhost monitoring token", "sha256").hex())
+    eventually(lambda: "opens only the cluster's state" in page.text("#error"))
+    assert len(cells(page, "#nodes")) >= 3
+
+
+def test_look_ups_leave_the_page_with_the_rights(start_cluster, page):
+    cluster = start_cluster(nodes=1)
+    Ledger(cluster).write()
+    token = make_token(cluster, "analyst", call=["risk"], read=["activity"])["token"]
+    call = cluster.call("risk/summary", ALL_TIME, token=token, headers={"Tallyhost-Receipt": "full"})
+    sign_in(page, cluster.url(1), token)
+    page.submit("#find-call", call.headers["tallyhost-call-id"])
+    page.submit("#find-sources", "activity")
+    eventually(lambda: cells(page, "#receipt") and "has no sources" in page.text("#sources"))
+    cluster.retrying("PUT", "/v1/principals/analyst", {}).ok()
+    eventually(lambda: page.text("#receipt") == page.text("#sources") == "This token can no longer read that.")

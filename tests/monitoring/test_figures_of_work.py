@@ -1,5 +1,6 @@
 """Receipts and loads say where the work was."""
 
+import itertools
 from pathlib import Path
 
 import pytest
@@ -60,3 +61,23 @@ def test_work_that_misses_its_deadline_counts_as_load(sales: Cluster) -> None:
         hasty = {"Tallyhost-Deadline-Ms": "300"}
         assert sales.request("POST", "/services/app/spin", {"from": 0}, headers=hasty).status != 200
     eventually(lambda: sum(one["run_us"] for one in sales.status()["partitions"]) > 200_000, "the load")
+
+
+def test_work_on_all_partitions_at_once_counts_for_the_node_alone(start_cluster: StartCluster) -> None:
+    def measured_us() -> int:
+        return sum(int(one["run_us"]) for one in cluster.status()["partitions"])
+
+    def is_pooled() -> bool:
+        before = measured_us()
+        sql = f"select sum(at) from sales where at >= {next(bounds)}"
+        answer = cluster.retrying("POST", "/v1/query", {"sql": sql})
+        return answer.status == 200 and "slowest" not in answer.headers["server-timing"] and measured_us() == before
+
+    cluster = start_cluster(nodes=1, replicas=1, partitions=8, limits={"recent_rows_from_partitions": 1})
+    columns = [{"name": name, "type": "int64"} for name in ("account", "at")]
+    keys = {"partition_by": "account", "order_by": "at", "primary_key": ["account", "at"]}
+    cluster.create_table("sales", {"columns": columns, **keys})
+    cluster.insert("sales", ({"account": 1 + 2 * (n // EARLY_ROWS), "at": n} for n in range(EARLY_ROWS + LATE_ROWS)))
+    bounds = itertools.cycle(range(EARLY_ROWS, EARLY_ROWS + 1000))
+    eventually(is_pooled, "a call that visits no partition")
+    assert cluster.status()["nodes"][0]["pooled_us"] > 0

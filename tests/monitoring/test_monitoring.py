@@ -35,7 +35,7 @@ def test_the_console_shows_a_cluster_at_work_and_a_failure(start_cluster, tmp_pa
         assert browser.count("img") == 0
         call = cluster.call("risk/summary", ALL_TIME, headers={"Tallyhost-Receipt": "full"})
         browser.submit("#find-call", call.headers["tallyhost-call-id"])
-        eventually(lambda: f"read {ledger.acknowledged:,} rows from 120 partitions" in browser.text("#receipt"))
+        eventually(lambda: f"matched {ledger.acknowledged:,} rows in 120 partitions" in browser.text("#receipt"))
 
         cluster.kill(3)
         eventually(lambda: "unreachable" in browser.text("#nodes") and browser.count("#map .warning") == 120)

@@ -57,11 +57,15 @@ function table(headings, rows, otherwise = "None") {
   return make("table", {}, line("th", headings), ...rows.map((row) => line("td", row)));
 }
 
-async function get(path) {
+function ask(path, method = "GET") {
   const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  return fetch(path, { method, headers, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+}
+
+async function get(path) {
   let response, body;
   try {
-    response = await fetch(path, { headers, signal: AbortSignal.timeout(ANSWER_WITHIN_MS) });
+    response = await ask(path);
     body = await response.json();
   } catch {
     throw new Error("the node that serves this page does not answer");
@@ -105,8 +109,15 @@ const cpu = (load) => `${(load * 100).toLocaleString("en", { maximumSignificantD
 const MEASURES = { load: (one) => one.load, size: (one) => one.size_bytes };
 
 // A partition's load is the share of a core that its functions took since the oldest report under the same leader.
+// What they took for several partitions at once counts for the node alone.
 function addLoads(cluster) {
-  slide(reports, { partitions: cluster.partitions, at: cluster.at });
+  slide(reports, { partitions: cluster.partitions, nodes: cluster.nodes, at: cluster.at });
+  for (const node of cluster.nodes) {
+    const earlier = (report) => report.nodes.find(({ id, reachable }) => id === node.id && reachable);
+    const since = reports.find(earlier);
+    const elapsed_us = (reports.at(-1).at - since?.at) * 1000;
+    node.pooled = elapsed_us > 0 ? Math.max(0, node.pooled_us - earlier(since).pooled_us) / elapsed_us : 0;
+  }
   for (const one of cluster.partitions) {
     const since = reports.find(({ partitions }) => partitions[one.id].epoch === one.epoch);
     const elapsed_us = (reports.at(-1).at - since.at) * 1000;
@@ -142,9 +153,9 @@ function showRanks({ nodes, partitions }) {
     for (const { id } of document.querySelectorAll("#ranks div")) fill(`#${id}`, faint(NOT_COUNTED));
     return;
   }
-  const totals = nodes.map(({ id }) => {
+  const totals = nodes.map(({ id, pooled }) => {
     const held = partitions.filter((one) => one.replicas.includes(id));
-    const load = sum(held, (one) => (one.leader === id ? one.load : 0));
+    const load = pooled + sum(held, (one) => (one.leader === id ? one.load : 0));
     return { id, load, size_bytes: sum(held, MEASURES.size), rows: sum(held, (one) => one.rows) };
   });
   for (const [noun, list] of [["Node", totals], ["Partition", partitions]]) {
@@ -154,13 +165,15 @@ function showRanks({ nodes, partitions }) {
     const largest = highest(byRows, (one) => one.rows && one.size_bytes + 1);
     const sizes = largest.map((one) => [one.id, bytes(one.size_bytes), number(one.rows)]);
     const name = `${noun.toLowerCase()}s`;
-    fill(`#busiest-${name}`, table([noun, "Functions take"], busiest, "No function has just run."));
+    const idle = totals.some(MEASURES.load) ? "No function has just run over a single one." : "No function has just run.";
+    fill(`#busiest-${name}`, table([noun, "Functions take"], busiest, idle));
     fill(`#largest-${name}`, table([noun, "Size in files", "Rows"], sizes, "There are no rows."));
   }
 }
 
 function showStandby({ source, state, lag_us, time, trouble }) {
-  const row = [source, trouble || state, duration(lag_us === null ? null : lag_us / 1e6), time ?? "–"];
+  const isBehind = state === "following" && lag_us > CURRENT_WITHIN_US;
+  const row = [source, trouble || (isBehind ? "behind, or its archive has stopped" : state), duration(lag_us === null ? null : lag_us / 1e6), time ?? "–"];
   fill("#archive", table(["Standby of", "State", "Lag", "As of"], [row]));
 }
 
@@ -212,7 +225,10 @@ function showCluster(cluster) {
   const notes = problems.map(({ severity, what, advice }) =>
     make("p", { className: `note ${severity}` }, make("b", {}, what), make("br"), advice),
   );
-  fill("#problems", ...(notes.length ? notes : [make("p", { className: "note good" }, "All is well.")]));
+  // The cluster reports a follower only after a minute.
+  const late = (cluster.sources ?? []).filter(({ lag_us }) => lag_us > CURRENT_WITHIN_US).map((one) => one.table);
+  const [tone, verdict] = late.length ? ["notice", `Behind their sources: ${late.join(", ")}.`] : ["good", "All is well."];
+  fill("#problems", ...(notes.length ? notes : [make("p", { className: `note ${tone}` }, verdict)]));
   addLoads(cluster);
   showNodes(cluster);
   showArchive(cluster);
@@ -374,7 +390,23 @@ function showActivity(activity, services, cluster) {
   showRoutes(services, routes, bounds);
 }
 
-// ---- One table's sources, which are read only when asked for
+// ---- Look-ups, which are read only when asked for
+
+const lookUps = new Map(); // The path of each that is on the page, by its element.
+
+// The token may have lost the right to one.
+async function recheckLookUps() {
+  for (const [place, path] of lookUps) {
+    if (!place.isConnected) {
+      lookUps.delete(place);
+      continue;
+    }
+    const response = await ask(path, "HEAD").catch(() => null);
+    if (![403, 404, 410].includes(response?.status)) continue;
+    lookUps.delete(place);
+    place.replaceChildren(faint("This token can no longer read that."));
+  }
+}
 
 function sourceState({ followed, copy_of, deleting, position, rows }) {
   if (followed) return followed.copying ? "copy unfinished" : `current to ${followed.current_to}`;
@@ -386,7 +418,9 @@ async function showSources(name) {
   const place = make("div", {}, faint(`Asking for ${name} …`));
   find("#sources").replaceChildren(place);
   try {
-    const { sources, next } = await get(`/v1/tables/${encodeURIComponent(name)}/sources`);
+    const path = `/v1/tables/${encodeURIComponent(name)}`;
+    const { sources, next } = await get(`${path}/sources`);
+    lookUps.set(place, path);
     sources.sort((a, b) => a.name.localeCompare(b.name));
     const rows = sources.map((one) => [one.name, sourceState(one), number(one.position), number(one.rows)]);
     place.replaceChildren(
@@ -401,22 +435,25 @@ async function showSources(name) {
 // ---- One call
 
 async function showReceipt(id) {
+  if (!id) return fill("#receipt", faint("Give a call's id."));
   // An element for each question, so that a late answer to an earlier one is not shown.
   const place = make("div", {}, faint(`Asking for ${id} …`));
   find("#receipt").replaceChildren(place);
   try {
-    const { partitions } = await get(`/v1/calls/${encodeURIComponent(id)}/receipt`);
+    const path = `/v1/calls/${encodeURIComponent(id)}/receipt`;
+    const { partitions } = await get(path);
+    lookUps.set(place, path);
     const slowest = partitions.sort((a, b) => b.run_us - a.run_us).slice(0, RANKED);
     // Only those who may read the tables are told the rows.
     const counted = partitions.every((one) => "rows" in one);
     const rowsOf = (one) => (counted ? number(one.rows) : "–");
     const rows = slowest.map((one) => [one.id, duration(one.run_us / 1e6), rowsOf(one), one.node, one.epoch, one.index]);
-    const total = counted ? `${number(sum(partitions, (one) => one.rows))} rows from ` : "";
+    const total = counted ? `matched ${number(sum(partitions, (one) => one.rows))} rows in` : "read";
     const distinct = (field) => new Set(partitions.map((one) => one[field])).size;
     const rounds = distinct("round") > 1 ? ` in ${distinct("round")} rounds` : "";
     place.replaceChildren(
       faint(id),
-      make("p", {}, `The call read ${total}${distinct("id")} partitions${rounds}. The slowest:`),
+      make("p", {}, `The call ${total} ${distinct("id")} partitions${rounds}. The slowest:`),
       table(["Partition", "Time", "Rows", "Node", "Term", "Index"], rows),
     );
   } catch (error) {
@@ -472,9 +509,14 @@ async function poll() {
   const answers = await Promise.allSettled(["/v1/cluster", "/v1/services", "/v1/activity"].map(get));
   const [cluster, services, activity] = answers.map((answer) => answer.value);
   const error = answers.find((answer) => answer.reason)?.reason;
-  if (error?.status === 401) return signOut(`Not signed in: ${error.message}.`);
+  if (error?.status === 401) {
+    // The monitoring token opens the state alone.
+    const state = cluster && (await get("/v1/cluster").catch(() => null));
+    if (!state) return signOut(`Not signed in: ${error.message}.`);
+    error.message = "this token opens only the cluster's state";
+  }
   if (cluster) {
-    shown = { cluster, at: error ? (shown?.at ?? new Date()) : new Date() };
+    shown = { cluster, at: error && error.status !== 401 ? (shown?.at ?? new Date()) : new Date() };
     showCluster(cluster);
   }
   document.body.classList.toggle("cluster-stale", !cluster);
@@ -484,6 +526,7 @@ async function poll() {
     showServices(services);
     showActivity(activity, services, cluster);
     showPage();
+    recheckLookUps();
   }
   clearTimeout(timer);
   timer = setTimeout(poll, POLL_MS);

@@ -2,9 +2,9 @@
 
 namespace th {
 
-void LoadMeter::record(PartitionId partition, std::uint64_t run_us, bool is_steady) {
+void LoadMeter::record(PartitionId partition, std::uint64_t run_us, bool is_steady, bool is_pooled) {
   if (partition.value >= partitions_.size()) partitions_.resize(std::size_t{partition.value} + 1);
-  partitions_[partition.value].all_us += run_us;
+  (is_pooled ? pooled_us_ : partitions_[partition.value].all_us) += run_us;
   // A run that is shorter than the clock can tell still counts.
   if (is_steady) partitions_[partition.value].steady_us += std::max<std::uint64_t>(run_us, 1);
 }

@@ -27,11 +27,12 @@ class LoadMeter {
 
   void watch(Workers workers) { workers_ = std::move(workers); }
   // A function ran over the partition. Work is not `is_steady` if its call was expensive or failed: where such a call
-  // spends its time says little of the next.
-  void record(PartitionId partition, std::uint64_t run_us, bool is_steady);
-  // All that was recorded for it.
+  // spends its time says little of the next. Time that `is_pooled` is only its share of work on several partitions.
+  void record(PartitionId partition, std::uint64_t run_us, bool is_steady, bool is_pooled = false);
+  // All that was measured for it, and all that was pooled on this node.
   std::uint64_t run_us(PartitionId partition) const;
-  // The steady part of that, since the last time.
+  std::uint64_t pooled_us() const { return pooled_us_; }
+  // Its steady time of both kinds, since the last time.
   std::uint64_t take_steady_us(PartitionId partition);
 
   // For how long the node has worked, by its loop and by its scans, divided by its cores.
@@ -51,6 +52,7 @@ class LoadMeter {
   Env& env_;
   Workers workers_;
   std::vector<Recorded> partitions_;  // By PartitionId.
+  std::uint64_t pooled_us_ = 0;
 };
 
 }  // namespace th

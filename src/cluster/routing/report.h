@@ -90,7 +90,8 @@ struct NodeReport {
   bool looping = false;                            // See Restarts.
   std::optional<ArchiveReport> archive;
   std::vector<FeedReport> feeds;
-  bool cold = false;  // It has a replica that it could not lead at the usual cost yet.
+  bool cold = false;                  // It has a replica that it could not lead at the usual cost yet.
+  Since<4, std::uint64_t> pooled_us;  // All the time that functions have run over several partitions at once.
 };
 
 struct ClusterReport {

@@ -83,6 +83,7 @@ Inspection Reporter::inspect() {
   if (fill_in_) fill_in_(inspection.node);
   inspection.node.reserve_bytes = context_.env.limits.disk_reserve_bytes;
   inspection.node.cold = steward_.cold();
+  inspection.node.pooled_us.set(context_.env.level, meter_.pooled_us());
   inspection.node.looping = restarts_.looping();
   inspection.node.wall_us = context_.env.loop.wall_us();
   inspection.node.in_touch = lease_.held() && !contact_.cut_off();

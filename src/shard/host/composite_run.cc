@@ -467,6 +467,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     Outcome all =
         outcomes_.empty() ? running_order_->outcome(worked_ + (loop_.now() - start)) : std::move(outcomes_[0]);
     for (const Outcome& outcome : outcomes_ | std::views::drop(1)) {
+      all.pooled |= outcome.pooled;
       for (std::size_t shard = 0; shard < all.details.size(); ++shard) {
         all.details[shard].rows += outcome.details[shard].rows;
         all.details[shard].read_rows += outcome.details[shard].read_rows;

@@ -212,7 +212,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outcome) {
   const bool is_steady = outcome.disclosure && !outcome.dear && outcome.worked <= env_.limits.call_wait_target;
   for (std::size_t shard = 0; shard < std::min(outcome.details.size(), report.covered.size()); ++shard)
-    meter_.record(report.covered[shard].partition, outcome.details[shard].run_us, is_steady);
+    meter_.record(report.covered[shard].partition, outcome.details[shard].run_us, is_steady, outcome.pooled);
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
@@ -228,7 +228,7 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
   }
   const auto slowest = std::ranges::max_element(outcome.details, {}, &CoveredDetail::run_us);
   report.slowest = report.covered[slowest - outcome.details.begin()].partition;
-  report.slowest_us = static_cast<std::uint32_t>(slowest->run_us);
+  report.slowest_us = outcome.pooled ? 0 : std::max(static_cast<std::uint32_t>(slowest->run_us), 1U);
   report.worked_us = static_cast<std::uint32_t>(outcome.worked.count());
   report.queue_us.set(env_.level, static_cast<std::uint32_t>(scheduler_.queueing_delay().count()));
   invocations_.Increment(static_cast<double>(outcome.details.size()));

@@ -221,7 +221,8 @@ Result<std::optional<OrderRun::Outcome>> CopyReading::run(const sums::TopLayout*
   return OrderRun::Outcome{.disclosure = TH_TRY(disclose()),
                            .details = moment_.share_out(matched, read_rows_, env_.loop.now() - now_),
                            .dear = setup_.dear,
-                           .reused = true};
+                           .reused = true,
+                           .pooled = true};
 }
 
 }  // namespace th::recent

@@ -67,6 +67,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     // Set by OrderRunner.
     bool reused = false;  // Some of it came from a cache, and not from the shards' rows.
     bool newer = false;   // It may hold later changes than the shards' versions do.
+    bool pooled = false;  // It visited no partition, so the details have only shares of its time.
     Duration parked{};    // For the disk.
     Versions moved_to;    // By shard, if the order has a pin and was run on later versions than it came with.
   };

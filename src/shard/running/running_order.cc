@@ -218,7 +218,10 @@ Result<> RunningOrder::keep(RunningPartial::Counted windows, std::uint64_t rows)
 }
 
 OrderRun::Outcome RunningOrder::outcome(Duration worked) const {
-  return {.details = scope_.moment->share_out(kept_->rows, read_rows_, worked), .worked = worked, .reused = true};
+  return {.details = scope_.moment->share_out(kept_->rows, read_rows_, worked),
+          .worked = worked,
+          .reused = true,
+          .pooled = true};
 }
 
 Result<Partial> RunningOrder::ranked(std::span<const abi::Rank> ranks, const abi::Budget& budget) const {
