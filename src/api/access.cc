@@ -35,6 +35,13 @@ bool Caller::may(Need need, std::string_view subject) const {
          (need == Need::deploy && listed(rights.deploy));
 }
 
+Caller Caller::as_of(std::shared_ptr<const Catalog> later) const {
+  const auto found = later->principals.find(std::string(name));
+  if (found == later->principals.end() || std::ranges::count(found->second.tokens, token, &TokenInfo::hash) == 0)
+    return {std::move(later)};
+  return {std::move(later), found->first, &found->second, token};
+}
+
 bool Caller::may_count_rows_of(const Digest& artifact) const {
   if (may(Need::read, "*")) return true;
   for (const auto& [service_name, service] : catalog->services) {

@@ -22,6 +22,8 @@ struct Caller {
   const PrincipalInfo* principal = nullptr;
   Digest token{};  // Its hash.
 
+  // With the rights that it has there, and without a principal if the token has been revoked.
+  Caller as_of(std::shared_ptr<const Catalog> later) const;
   bool may(Need need, std::string_view subject) const;
   // Whether it may read every table of this artifact, and so learn how many rows a call matched.
   bool may_count_rows_of(const Digest& artifact) const;

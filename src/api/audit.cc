@@ -10,16 +10,6 @@ namespace {
 constexpr std::size_t kLoggedBodyBytes = 2_KiB;
 constexpr std::size_t kLoggedPathBytes = 256;  // Room for any path of ours with its longest names.
 
-// Someone may give a token where its id or its principal belongs.
-std::string without_tokens(std::string text) {
-  constexpr std::string_view kHexDigits = "0123456789abcdef";
-  for (std::size_t at = 0; (at = text.find_first_of(kHexDigits, at)) != std::string::npos; ++at) {
-    const std::size_t digits = std::min(text.find_first_not_of(kHexDigits, at), text.size()) - at;
-    if (digits >= 2 * sizeof(Digest)) text.replace(at, digits, "*");
-  }
-  return text;
-}
-
 // The query is left out, since it may hold the key of a row.
 std::string method_and_path(const HttpRequest& request) {
   return without_tokens(request.method + ' ' + request.target.substr(0, request.target.find('?')))
@@ -39,6 +29,15 @@ std::string outcome_of(const HttpResponse& response) {
 }
 
 }  // namespace
+
+std::string without_tokens(std::string text) {
+  constexpr std::string_view kHexDigits = "0123456789abcdefABCDEF";
+  for (std::size_t at = 0; (at = text.find_first_of(kHexDigits, at)) != std::string::npos; ++at) {
+    const std::size_t digits = std::min(text.find_first_not_of(kHexDigits, at), text.size()) - at;
+    if (digits >= 2 * sizeof(Digest)) text.replace(at, digits, "*");
+  }
+  return text;
+}
 
 bool is_audited(const Endpoint& endpoint) {
   // The changes that need neither right. A stage's renewals would only bury them.

@@ -4,6 +4,9 @@
 
 namespace th {
 
+// Someone may give a token where a name belongs.
+std::string without_tokens(std::string text);
+
 // Whether it is a deploy, an erasure or an administrative change.
 bool is_audited(const Endpoint& endpoint);
 // Logs a request that was turned away. `principal` is empty if its token names none.

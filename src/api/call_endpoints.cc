@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "ingest/formats/timestamps.h"
 #include "pgwire/answer.h"
+#include "query/catalog/objects.h"
 #include "query/query.h"
 
 namespace th {
@@ -40,6 +41,14 @@ Counts counts_for(const Caller& caller, const std::string& service, const CallOu
   return counts_for(caller, found->second.versions.back().artifact);
 }
 
+// What stopped a running function may name a table's other columns, or count its rows.
+void hide_detail(Error& error) {
+  if (error.reason == "function_trapped") return;  // These are the service's own words.
+  if (error.code == Code::budget || status_of(error.code) == 500 || error.reason == "no_memory")
+    error.detail =
+        "the details need the right to read the service's tables; the node's log has them under the call's id";
+}
+
 // This runs on the loop for every call, where formatting doubles took a twentieth of all its time.
 std::string server_timing(const CallTiming& timing, Duration took, Counts counts) {
   fmt::memory_buffer text;
@@ -66,9 +75,11 @@ std::string server_timing(const CallTiming& timing, Duration took, Counts counts
     add("last-hold", hosts.last_waits.hold_us);
   }
   if (timing.last_host) {
-    add("slowest", timing.slowest_partition_us);
-    fmt::format_to(out, FMT_COMPILE(R"(;desc="partition {}", last;desc="node {}")"), timing.slowest_partition.value,
-                   timing.last_host.value);
+    if (timing.slowest_partition_us != 0) {
+      add("slowest", timing.slowest_partition_us);
+      fmt::format_to(out, FMT_COMPILE(R"(;desc="partition {}")"), timing.slowest_partition.value);
+    }
+    fmt::format_to(out, FMT_COMPILE(R"(, last;desc="node {}")"), timing.last_host.value);
     if (counts == Counts::shown)
       fmt::format_to(out, FMT_COMPILE(", rows;desc={}, bytes;desc={}"), timing.rows, timing.network_bytes);
   }
@@ -110,22 +121,47 @@ HttpResponse render_receipt(const StoredResult& result, const Caller& caller) {
                         {"partitions", std::move(partitions)}});
 }
 
+Result<> check_rights(const Caller& caller, const NeededRights& needs) {
+  if ((needs.service.empty() || caller.may(Need::call, needs.service)) &&
+      std::ranges::all_of(needs.tables, [&](const std::string& table) { return caller.may(Need::read, table); }))
+    return {};
+  return fail(Code::forbidden, "no_right", "{} no longer has the rights that this call needed", caller.name);
+}
+
+// This node's copy of the catalog may lack a grant, so a refusal rests on a fresh one.
+void confirm_rights(ApiParts& parts, const Caller& caller, const NeededRights& needs, Done<> done) {
+  if (check_rights(caller, needs)) return done({});
+  parts.cluster.refresh(kRefreshTimeout,
+                        [&parts, caller, needs, done = std::move(done)](const Result<>& fresh) mutable {
+                          done(fresh ? check_rights(caller.as_of(parts.cluster.catalog()), needs) : fresh);
+                        });
+}
+
+using Render = HttpResponse(const StoredResult&, const Caller&);
+
 // Another principal's call looks like no call at all.
-Result<> read_call(ApiParts& parts, Exchange& exchange, HttpResponse (*render)(const StoredResult&, const Caller&)) {
+void show_result(ApiParts& parts, Exchange exchange, StoredResult result, Render* render) {
+  const Caller caller = exchange.caller;
+  const NeededRights needs = *result.needs;
+  const bool is_own = result.principal == caller.principal->id || caller.principal->rights.admin;
+  auto answer = [render, exchange = std::move(exchange), result = std::move(result)](const Result<>& allowed) mutable {
+    if (allowed)
+      return exchange.respond(result.erased() ? problem(result_gone().error()) : render(result, exchange.caller));
+    HttpResponse refusal = problem(allowed.error());
+    if (!allowed.error().retryable()) audit_refusal(exchange.request, exchange.caller.name, refusal);
+    exchange.respond(std::move(refusal));
+  };
+  is_own ? confirm_rights(parts, caller, needs, std::move(answer)) : answer(unknown_call());
+}
+
+Result<> read_call(ApiParts& parts, Exchange& exchange, Render* render) {
   const std::optional<CallId> id = parse_call_id(exchange.parameters[0]);
   if (!id) return unknown_call();
   const std::optional<Duration> timeout = TH_TRY(exchange.deadline(parts.env.limits));
   const PrincipalId reader = exchange.caller.principal->id;
-  auto answer = [render, exchange = std::move(exchange)](const Result<StoredResult>& result) mutable {
-    const Caller& caller = exchange.caller;
-    if (!result)
-      return exchange.respond(
-          problem(result.error().code == Code::not_found ? unknown_call().error() : result.error()));
-    if (result->principal == caller.principal->id || caller.principal->rights.admin)
-      return exchange.respond(result->erased() ? problem(result_gone().error()) : render(*result, caller));
-    HttpResponse refusal = problem(unknown_call().error());
-    audit_refusal(exchange.request, caller.name, refusal);
-    exchange.respond(std::move(refusal));
+  auto answer = [&parts, render, exchange = std::move(exchange)](Result<StoredResult> result) mutable {
+    if (result) return show_result(parts, std::move(exchange), *std::move(result), render);
+    exchange.respond(problem(result.error().code == Code::not_found ? unknown_call().error() : result.error()));
   };
   parts.calls.read(reader, *id, std::move(answer), timeout);
   return {};
@@ -165,8 +201,11 @@ void log_refusal(const Caller& caller, const std::string& service, const CallOut
   if (is_query && error.code == Code::forbidden)
     return audit_refusal({"POST", "/v1/query"}, caller.name, problem(error));
   const bool quotes_sql = is_query && (error.code == Code::bad_request || error.code == Code::not_found);
-  log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), service, outcome.route, error.reason,
-            quotes_sql ? "(not logged)" : error.detail);
+  log::info("call {} to {} {} refused, {}: {}", to_string(outcome.id), without_tokens(service), outcome.route,
+            error.reason,
+            quotes_sql                      ? "(not logged)"
+            : error.code == Code::not_found ? without_tokens(error.detail)
+                                            : error.detail);
 }
 
 CallId unstarted_id(Env& env) { return {GroupId{}, Term{}, env.loop.random()}; }
@@ -174,12 +213,18 @@ CallId unstarted_id(Env& env) { return {GroupId{}, Term{}, env.loop.random()}; }
 // A query's right is checked when it is planned, and a replay is not planned.
 Fn<void(CallOutcome)> guard_replay(Env& env, abi::Request request, std::shared_ptr<const Catalog> catalog,
                                    Fn<void(CallOutcome)> answer) {
-  auto check = [request = std::move(request), catalog = std::move(catalog)] {
+  auto check = [request = std::move(request), catalog = std::move(catalog)](const NeededRights& needs) -> Result<> {
+    // The statement's names may mean other tables by now.
+    for (const std::string& table : needs.tables) {
+      if (!query::may_read(request.caller, table))
+        return fail(Code::forbidden, "no_right", "the caller no longer has the right to read {}", table);
+    }
     return query::check_right(request, *catalog);
   };
   return [&env, check = std::move(check), answer = std::move(answer)](CallOutcome outcome) mutable {
     if (!outcome.replayed) return answer(std::move(outcome));
-    offload(env, Pool::request, std::move(check),
+    offload(env, Pool::request,
+            std::bind_front(std::move(check), outcome.result ? *outcome.result->needs : NeededRights()),
             [&env, outcome = std::move(outcome), answer = std::move(answer)](const Result<>& allowed) mutable {
               answer(allowed ? std::move(outcome)
                              : CallOutcome{.id = unstarted_id(env), .result = std::unexpected(allowed.error())});
@@ -192,13 +237,6 @@ void send_limited_query(ApiParts& parts, CallRequest call, Fn<void(CallOutcome)>
   parts.calls.call(std::move(call), std::move(answer), std::move(given_up));
 }
 
-// Null if the token has been revoked.
-const Rights* rights_in(const Catalog& catalog, const Caller& caller) {
-  const auto found = catalog.principals.find(std::string(caller.name));
-  if (found == catalog.principals.end()) return nullptr;
-  return std::ranges::count(found->second.tokens, caller.token, &TokenInfo::hash) > 0 ? &found->second.rights : nullptr;
-}
-
 // A query carries the rights of this node's copy of the catalog, which may lack a grant. So a refusal stands only if a
 // fresh copy has the same rights. Otherwise the query is sent once more, with those.
 Fn<void(CallOutcome)> confirm_refusal(ApiParts& parts, const Exchange& exchange, CallRequest call,
@@ -207,7 +245,8 @@ Fn<void(CallOutcome)> confirm_refusal(ApiParts& parts, const Exchange& exchange,
                 call = std::move(call)](CallOutcome refusal, Fn<void(CallOutcome)> done,
                                         const Result<>& fresh) mutable {
     if (!fresh) refusal.result = std::unexpected(fresh.error());
-    const Rights* rights = fresh ? rights_in(*parts.cluster.catalog(), caller) : nullptr;
+    const Caller now = caller.as_of(parts.cluster.catalog());
+    const Rights* rights = fresh && now.principal != nullptr ? &now.principal->rights : nullptr;
     if (rights == nullptr || query::spell_readable(*rights) == call.request.caller) return done(std::move(refusal));
     call.request.caller = query::spell_readable(*rights);
     call.deadline_us = std::max(due - parts.env.loop.now(), Duration{}).count();
@@ -236,6 +275,7 @@ void start_call(ApiParts& parts, Exchange& exchange, Result<CallRequest> call) {
     count_call(parts, service, outcome, took);
     if (!outcome.result) log_refusal(caller, service, outcome);
     const Counts counts = counts_for(caller, service, outcome);
+    if (!outcome.result && counts == Counts::hidden && service != query::kService) hide_detail(outcome.result.error());
     respond(render_outcome(std::move(outcome), took, counts));
   };
   // A call that may take long ends when its caller has gone.

@@ -22,13 +22,32 @@ bool is_in_use(const Catalog& catalog) {
          catalog.last_ordinal() != admin.ordinal() || admin.tokens.size() > 1;
 }
 
-void replace_stand_in(ApiParts& parts, const std::string& token, Done<std::string> done) {
-  const AddToken add{kAdmin, {sha256(token), parts.env.loop.wall_us()}};
-  parts.cluster.change(add, [&parts, token, done = std::move(done)](Result<Unheard> added) mutable {
+// No request shows the salt, so a secret that has been changed is of no use for finding the token.
+std::string derive(const ApiParts& parts, const Digest& salt) {
+  const std::string seed = fmt::format("{} {}", to_hex(parts.formation_token), parts.cluster.catalog()->cluster);
+  return to_hex(sha256(salt == Digest() ? seed : seed + to_hex(salt)));
+}
+
+Result<std::string> find_first_token(const ApiParts& parts) {
+  const auto& principals = parts.cluster.catalog()->principals;
+  const auto admin = principals.find(kAdmin);
+  for (const TokenInfo& known : admin != principals.end() ? admin->second.tokens : std::vector<TokenInfo>()) {
+    if (std::string token = derive(parts, *known.salt); sha256(token) == known.hash) return token;
+  }
+  return fail(Code::conflict, "token_revoked", "the cluster is formed, and its first token has been revoked");
+}
+
+// A rival formation may take each step first.
+void replace_stand_in(ApiParts& parts, Done<std::string> done) {
+  Loop& loop = parts.env.loop;
+  TokenInfo token{.created_us = loop.wall_us()};
+  token.salt.set(parts.cluster.catalog()->level, sha256(fmt::format("{} {}", loop.random(), loop.random())));
+  token.hash = sha256(derive(parts, *token.salt));
+  parts.cluster.change(AddToken{kAdmin, token}, [&parts, done = std::move(done)](Result<Unheard> added) mutable {
     if (!added) return done(std::unexpected(std::move(added).error()));
-    parts.cluster.change(RevokeToken{kAdmin, kStandIn}, [token, done = std::move(done)](Result<Unheard> gone) mutable {
-      // A rival formation may have removed it first.
-      gone || gone.error().code == Code::not_found ? done(token) : done(std::unexpected(std::move(gone).error()));
+    parts.cluster.change(RevokeToken{kAdmin, kStandIn}, [&parts, done = std::move(done)](Result<Unheard> gone) mutable {
+      gone || gone.error().code == Code::not_found ? done(find_first_token(parts))
+                                                   : done(std::unexpected(std::move(gone).error()));
     });
   });
 }
@@ -36,14 +55,11 @@ void replace_stand_in(ApiParts& parts, const std::string& token, Done<std::strin
 // The catalog is fresh.
 void issue(ApiParts& parts, Done<std::string> done) {
   const Catalog& catalog = *parts.cluster.catalog();
-  const std::string token = to_hex(sha256(fmt::format("{} {}", to_hex(parts.formation_token), catalog.cluster)));
-  if (admin_has(catalog, kStandIn)) return replace_stand_in(parts, token, std::move(done));
-  if (!admin_has(catalog, sha256(token)))
-    return done(fail(Code::conflict, "token_revoked", "the cluster is formed, and its first token has been revoked"));
-  if (is_in_use(catalog))
-    return done(
-        fail(Code::conflict, "in_use", "the cluster is formed and in use, so its first token is not given again"));
-  done(token);
+  if (admin_has(catalog, kStandIn)) return replace_stand_in(parts, std::move(done));
+  Result<std::string> token = find_first_token(parts);
+  if (token && is_in_use(catalog))
+    token = fail(Code::conflict, "in_use", "the cluster is formed and in use, so its first token is not given again");
+  done(std::move(token));
 }
 
 }  // namespace

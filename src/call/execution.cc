@@ -595,6 +595,9 @@ void Execution::publish(abi::Response response, std::optional<Pieces> pieces) {
   const std::size_t body_bytes = response.body.size();
   StoredResult result{setup_.id, setup_.call.request.principal, artifact(), std::move(response)};
   result.pieces = pieces;
+  if (!scope_.is_query) result.needs.set(env_.level, &NeededRights::service, setup_.call.request.service);
+  if (scope_.is_query && scope_.version != nullptr)
+    result.needs.set(env_.level, &NeededRights::tables, scope_.version->tables);
   if (scope_.wants_receipt) {
     std::ranges::sort(receipt_, {}, [](const PartitionReceipt& one) { return std::pair(one.round, one.id); });
     result.receipt = std::move(receipt_);

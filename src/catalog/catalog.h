@@ -150,6 +150,8 @@ struct Rights {
 struct TokenInfo {
   Digest hash{};  // SHA-256 of the token.
   std::int64_t created_us = 0;
+  // Of the cluster's first token, which derives from this and the nodes' secret. A principal gets one such token.
+  Since<4, Digest> salt;
 };
 
 struct PrincipalInfo {

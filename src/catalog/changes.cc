@@ -140,6 +140,8 @@ Result<> run(Catalog& catalog, const AddToken& add) {
     if (name == add.principal) return {};
     return fail(Code::conflict, "token_in_use", "that token belongs to another principal");
   }
+  const auto is_first = [](const TokenInfo& token) { return !token.salt.is_left_out(); };
+  if (is_first(add.token) && std::ranges::any_of(principal->tokens, is_first)) return {};
   if (principal->tokens.size() >= kMostTokens) {
     return fail(Code::conflict, "too_many", "a principal holds at most {} tokens", kMostTokens);
   }

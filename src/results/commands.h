@@ -51,6 +51,14 @@ struct CallKey {
   bool operator==(const CallKey&) const = default;
 };
 
+// The right that it took to get a result, and that it takes to get it again.
+struct NeededRights {
+  std::string service;              // To call, unless it was a query.
+  std::vector<std::string> tables;  // For a query to read.
+
+  bool operator==(const NeededRights&) const = default;
+};
+
 struct StoredResult {
   CallId id;
   PrincipalId principal;
@@ -60,6 +68,7 @@ struct StoredResult {
   std::optional<Pieces> pieces;  // Then the response has no body of its own.
   Epoch published;               // Set by the store. Zero if an earlier release or another cluster did it.
   std::optional<CallKey> key;    // Set by the store, but for the results of earlier releases.
+  Since<kPinningLevel, NeededRights> needs;
 
   // Whether only its id and principal are left. No service can answer with this status.
   bool erased() const { return response.status == 0; }

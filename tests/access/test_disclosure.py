@@ -32,6 +32,20 @@ struct Cards {
 };
 TH_ROUTE("POST /count", Cards);
 """
+BADGES = """
+#include <tallyhost/service.h>
+using namespace tallyhost;
+constexpr Column<"TABLE.badge", std::optional<std::int64_t>> badge;
+struct Any {
+  using Args = NoArgs;
+  static constexpr Budget budget{.keys = 5};
+  struct Partial { Tally<std::int64_t, Count> seen; TH_FIELDS(seen) };
+  static Plan handle(const Request&, const Args&) { return scan(); }
+  static void row(Row<badge> row, Partial& out) { auto [value] = row; ++out.seen[value.value_or(0)]; }
+  static Response reduce(const Args&, const Partial&) { return json(true); }
+};
+TH_ROUTE("POST /any", Any);
+"""
 
 
 def token_with(cluster: Cluster, name: str, **rights: list[str]) -> str:
@@ -68,6 +82,33 @@ def test_the_state_does_not_quote_what_a_service_said_of_its_rows(cluster: Clust
     assert not any("4000-0000-" in json.dumps(cluster.status(node)) for node in cluster.ids)
 
 
+@pytest.mark.parametrize("may_read", [False, True])
+def test_a_refusal_tells_of_the_table_only_those_who_may_read_it(
+    cluster: Cluster, tmp_path: Path, may_read: bool
+) -> None:
+    table = create_with(cluster, badge="int64")
+    cluster.insert(table, [{"k": 1, "id": number, "badge": number} for number in range(137)])
+    (tmp_path / "door.cc").write_text(BADGES.replace("TABLE", table))
+    tallyhost("build", tmp_path, "--output", tmp_path / "door.wasm")
+    cluster.deploy(table, tmp_path / "door.wasm")
+    token = token_with(cluster, "kiosk", call=[table], read=[table] * may_read)
+    refusal = cluster.call(f"{table}/any", {}, token=token).json()
+    assert (refusal["reason"], "137" in refusal["detail"]) == ("keys", may_read)
+    cluster.retrying("DELETE", f"/v1/tables/{table}").ok()
+    columns = [{"name": "salary", "type": "int64"}]
+    cluster.create_table(table, {"columns": columns, "partition_by": "salary", "primary_key": ["salary"]})
+    refusal = cluster.call(f"{table}/any", {}, token=token).json()
+    assert (refusal["status"], "salary" in refusal["detail"]) == (500, may_read)
+
+
+def test_no_log_has_a_token_that_was_given_as_a_name(cluster: Cluster) -> None:
+    token = token_with(cluster, "careless", call=["*"])
+    assert cluster.retrying("GET", f"/services/{token}/x", token=token, node=1).status == 404
+    assert cluster.retrying("DELETE", f"/v1/principals/{token.upper()}", token=token, node=1).status == 403
+    eventually(lambda: "by careless: 403" in cluster.log(1), "the audit's line")
+    assert token not in cluster.log(1).lower()
+
+
 def test_the_audit_log_has_no_query_and_always_the_outcome(cluster: Cluster) -> None:
     assert cluster.retrying("DELETE", "/v1/tables/people?key=jane" + "e" * 5000, node=1).status == 400
     eventually(lambda: "audit: DELETE /v1/tables/people by admin: 400" in cluster.log(1), "the audit's line")
@@ -79,6 +120,9 @@ def test_the_nodes_secret_gives_the_first_token_only_until_the_cluster_is_in_use
     forming = hmac.digest((cluster.dir / "secret").read_bytes().strip(), b"tallyhost formation token", "sha256").hex()
     init = ("POST", "/v1/cluster/init", {"nodes": 1, "partitions": 12})
     assert cluster.retrying(*init, token=forming).ok() == {"token": cluster.token}
+    identity = cluster.retrying("GET", "/v1/cluster").headers["tallyhost-cluster"]
+    seed = f"{sha256(forming.encode()).hexdigest()} {identity}"
+    assert cluster.retrying("GET", "/v1/tables", token=sha256(seed.encode()).hexdigest()).status == 401
     create_with(cluster)
     assert cluster.retrying(*init, token=forming).status == 409
     eventually(lambda: "audit: POST /v1/cluster/init by (the nodes' secret): 409" in cluster.log(1), "the audit's line")

@@ -25,7 +25,12 @@ void run_all(std::deque<Task>& tasks) {
 
 EventLoop::~EventLoop() { drop_tasks(); }
 
-Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
+// Unlike the steady clock, this one runs on while the machine is suspended, as leases and deadlines must.
+Instant EventLoop::now() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000));
+}
 
 std::int64_t EventLoop::wall_us() const { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
