@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/interval.h"
 #include "archive/image.h"
 #include "base/stored.h"
 #include "catalog/machine.h"
@@ -9,8 +10,6 @@
 
 namespace th::archive {
 namespace {
-
-constexpr double kSkewUs = 500'000;  // By which a right date may lie outside the points around it.
 
 std::string list_times(std::vector<Span> spans) {
   if (!std::ranges::all_of(spans, &Span::has_lost)) std::erase_if(spans, std::mem_fn(&Span::has_lost));
@@ -56,23 +55,6 @@ Result<Segment> with_advice(Result<Segment> segment, const Span& span, Point rea
   return segment;
 }
 
-// Two dated points in a row, and the places of the segments between them among those of their span.
-struct Interval {
-  Point before;
-  Point after;
-  std::size_t first = 0;
-  std::size_t end = 0;
-  bool is_undated = false;  // Undated points lie between them, or are the span's first or last.
-
-  double length_us() const { return static_cast<double>(after.time_us) - static_cast<double>(before.time_us); }
-  // Whether the clocks were put forward in it, or no node ran.
-  bool leaps() const { return length_us() > static_cast<double>(after.epoch.value - before.epoch.value) + kSkewUs; }
-  bool admits(std::int64_t time_us) const {
-    const double since_us = static_cast<double>(time_us) - static_cast<double>(before.time_us);
-    return -kSkewUs <= since_us && since_us <= length_us() + kSkewUs;
-  }
-};
-
 // Whether the span begins with an undated point. That has a segment.
 Result<bool> begins_undated(ObjectStore& store, const Span& span, const std::vector<std::string>& segments) {
   const std::size_t earlier = span.from_segment - span.first_segment;
@@ -115,18 +97,9 @@ std::unexpected<Error> undated(const Interval& interval, std::int64_t time_us) {
               format_timestamp(interval.after.time_us));
 }
 
-// The cut ends with the last command that is dated no later than the time. Epochs jump, so the points alone cannot tell
-// which that is. A leader that has only just started may not know yet that its clock is wrong, and then the next point
-// dates its commands.
+// The cut ends with the last command that is dated no later than the time.
 Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& segments, const Interval& interval,
                            std::int64_t time_us) {
-  const auto is_in_time = [&](const LoggedCommand& command) {
-    if (command.epoch <= interval.before.epoch) return true;  // It was slow to commit, so its date may be much earlier.
-    if (interval.admits(command.time_us)) return command.time_us <= time_us;
-    const std::uint64_t early_us = interval.after.epoch.value - command.epoch.value;
-    const auto dated_us = static_cast<std::int64_t>(static_cast<std::uint64_t>(interval.after.time_us) - early_us);
-    return interval.admits(dated_us) && dated_us <= time_us;
-  };
   Epoch through;
   Epoch before_all = interval.before.epoch;
   SegmentReader reader(store, segments);
@@ -134,7 +107,10 @@ Result<Epoch> choose_epoch(ObjectStore& store, const std::vector<std::string>& s
     const Segment segment = TH_TRY(reader.next());
     for (const LogPage& page : segment.pages) {
       for (const LoggedCommand& command : page.commands) {
-        if (at < interval.first || is_in_time(command)) through = std::max(through, command.epoch);
+        const std::optional<bool> is_in_time =
+            at < interval.first ? true : interval.is_in_time({command.epoch, command.time_us}, time_us);
+        if (!is_in_time) return undated(interval, time_us);
+        if (*is_in_time) through = std::max(through, command.epoch);
         before_all = std::min(before_all, Epoch(command.epoch.value - 1));
       }
     }
