@@ -14,4 +14,4 @@
 
 **Cost:** One more request after each repeated one.
 
-**What failed:** A new name for every round, as proposed, was not built. It costs a removal a second, and a reader on a slow link would find each head gone that it had just listed.
+**What failed:** The first fix counted only the client's own repeats, but libcurl also repeats a request whose kept connection breaks. A new name for every round, as proposed, was not built. It costs a removal a second, and a reader on a slow link would find each head gone that it had just listed.

@@ -2,8 +2,8 @@
 
 #include <ranges>
 
-#include "archive/interval.h"
 #include "archive/image.h"
+#include "archive/interval.h"
 #include "base/stored.h"
 #include "catalog/machine.h"
 #include "ingest/formats/timestamps.h"

@@ -3,7 +3,7 @@
 namespace th::archive {
 namespace {
 
-constexpr double kSkewUs = 500'000;        // By which a right date may lie outside the points around it.
+constexpr double kSkewUs = 500'000;           // By which a right date may lie outside the points around it.
 constexpr double kUsualLengthUs = 2'000'000;  // Longer ones had no round, as when the catalog had no leader.
 
 }  // namespace
@@ -25,7 +25,8 @@ std::optional<bool> Interval::is_in_time(Point command, std::int64_t time_us) co
   const auto admits = [&](double date) { return -kSkewUs <= date && date <= length_us() + kSkewUs; };
   if (!admits(own)) return admits(earliest) && earliest <= wanted;
   if (leaps() || length_us() <= kUsualLengthUs) return own <= wanted;
-  if (own < earliest - kSkewUs || own > latest + kSkewUs) return std::clamp(own, std::min(earliest, latest), latest) <= wanted;
+  if (own < earliest - kSkewUs || own > latest + kSkewUs)
+    return std::clamp(own, std::min(earliest, latest), latest) <= wanted;
   // A fast clock makes the epochs jump, so a date by it looks like a right one from before the jump.
   if (earliest + kSkewUs < wanted && wanted + kSkewUs < own) return std::nullopt;
   return own <= wanted;

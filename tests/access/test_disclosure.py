@@ -6,6 +6,7 @@ import re
 from hashlib import sha256
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
 from harness import ROOT, Cluster, eventually, tallyhost
 from small_tables import create_with

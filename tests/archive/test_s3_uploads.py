@@ -23,7 +23,7 @@ class Request(NamedTuple):
     headers: dict[str, str]
 
 
-Answer = tuple[int, str, bytes]  # With its ETag.
+Answer = tuple[int, str, bytes]  # With its ETag. The status zero closes the connection instead.
 
 
 def carry_out(s3: ObjectServer, request: Request) -> Answer:
@@ -37,9 +37,15 @@ def carry_out(s3: ObjectServer, request: Request) -> Answer:
 @contextmanager
 def proxy(monkeypatch: pytest.MonkeyPatch, serve: Callable[[Request], Answer]) -> Iterator[None]:
     class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
         def forward(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             status, etag, answer = serve(Request(self.command, self.path, body, dict(self.headers)))
+            if status == 0:
+                self.close_connection = True
+                return
             self.send_response(status)
             self.send_header("ETag", etag)
             self.send_header("Content-Length", str(len(answer)))
@@ -94,8 +100,9 @@ def test_a_purge_aborts_the_archives_unfinished_uploads(start_cluster: StartClus
     assert rows_of(restored(start_cluster, place)) == [note(0)]
 
 
+@pytest.mark.parametrize("status", [504, 0])
 def test_a_late_head_does_not_take_a_stopped_archive_back(
-    start_cluster: StartCluster, s3: ObjectServer, monkeypatch: pytest.MonkeyPatch
+    start_cluster: StartCluster, s3: ObjectServer, monkeypatch: pytest.MonkeyPatch, status: int
 ) -> None:
     holds = threading.Event()
     held: list[Request] = []
@@ -103,7 +110,7 @@ def test_a_late_head_does_not_take_a_stopped_archive_back(
     def serve(request: Request) -> Answer:
         if holds.is_set() and not held and request.method == "PUT" and "/heads/" in request.path:
             held.append(request)
-            return 504, "", b""
+            return status, "", b""
         return carry_out(s3, request)
 
     with proxy(monkeypatch, serve):

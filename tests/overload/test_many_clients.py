@@ -16,7 +16,8 @@ def cpu_ticks(cluster: Cluster) -> tuple[int, int]:
     """Of the node's loop, and of all its threads."""
     pid = cluster.pid(1)
     loop, whole = (
-        Path(path).read_text().rpartition(")")[2].split() for path in (f"/proc/{pid}/task/{pid}/stat", f"/proc/{pid}/stat")
+        Path(path).read_text().rpartition(")")[2].split()
+        for path in (f"/proc/{pid}/task/{pid}/stat", f"/proc/{pid}/stat")
     )
     return int(loop[11]), int(whole[11])
 

@@ -139,6 +139,14 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
   set(CURLOPT_LOW_SPEED_TIME, kLongestStallS);
   set(CURLOPT_WRITEFUNCTION, append);
   set(CURLOPT_WRITEDATA, &response.body);
+  // The library sends a request again by itself if a connection that it has kept breaks.
+  int sendings = 0;
+  set(
+      CURLOPT_PREREQFUNCTION, +[](void* sent, char* /*peer*/, char* /*own*/, int /*peer_port*/, int /*own_port*/) {
+        ++*static_cast<int*>(sent);
+        return CURL_PREREQFUNC_OK;
+      });
+  set(CURLOPT_PREREQDATA, &sendings);
   Progress progress{moved_bytes_};
   set(CURLOPT_NOPROGRESS, 0L);
   set(CURLOPT_XFERINFOFUNCTION, count);
@@ -159,6 +167,7 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
   if (curl_header* id = nullptr; curl_easy_header(curl, "x-amz-version-id", 0, CURLH_HEADER, -1, &id) == CURLHE_OK)
     has_met_versions_ = true;
   response.size_bytes = size_bytes;
+  response.was_repeated = sendings > 1;
   return response;
 }
 
