@@ -165,7 +165,7 @@ function showRanks({ nodes, partitions }) {
     const largest = highest(byRows, (one) => one.rows && one.size_bytes + 1);
     const sizes = largest.map((one) => [one.id, bytes(one.size_bytes), number(one.rows)]);
     const name = `${noun.toLowerCase()}s`;
-    const idle = totals.some(MEASURES.load) ? "No function has just run over a single one." : "No function has just run.";
+    const idle = `No function has just run${totals.some(MEASURES.load) ? " over a single one" : ""}.`;
     fill(`#busiest-${name}`, table([noun, "Functions take"], busiest, idle));
     fill(`#largest-${name}`, table([noun, "Size in files", "Rows"], sizes, "There are no rows."));
   }
@@ -173,7 +173,8 @@ function showRanks({ nodes, partitions }) {
 
 function showStandby({ source, state, lag_us, time, trouble }) {
   const isBehind = state === "following" && lag_us > CURRENT_WITHIN_US;
-  const row = [source, trouble || (isBehind ? "behind, or its archive has stopped" : state), duration(lag_us === null ? null : lag_us / 1e6), time ?? "–"];
+  const doing = isBehind ? "behind, or its archive has stopped" : state;
+  const row = [source, trouble || doing, duration(lag_us === null ? null : lag_us / 1e6), time ?? "–"];
   fill("#archive", table(["Standby of", "State", "Lag", "As of"], [row]));
 }
 
@@ -227,7 +228,7 @@ function showCluster(cluster) {
   );
   // The cluster reports a follower only after a minute.
   const late = (cluster.sources ?? []).filter(({ lag_us }) => lag_us > CURRENT_WITHIN_US).map((one) => one.table);
-  const [tone, verdict] = late.length ? ["notice", `Behind their sources: ${late.join(", ")}.`] : ["good", "All is well."];
+  const [tone, verdict] = late.length ? ["notice", `Behind a source: ${late.join(", ")}.`] : ["good", "All is well."];
   fill("#problems", ...(notes.length ? notes : [make("p", { className: `note ${tone}` }, verdict)]));
   addLoads(cluster);
   showNodes(cluster);
