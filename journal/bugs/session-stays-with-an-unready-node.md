@@ -10,6 +10,6 @@
 
 **Fix:** `pgwire::Readiness` watches `/readyz`. A login waits for it. After 10 s without it, or at once after a hand-over, all sessions end with `57P03`.
 
-**Test:** `tests/postgres/test_pg_statements.py` for the cut. The hand-over was checked only by hand.
+**Test:** `tests/postgres/test_pg_statements.py` for the cut, and `tests/archive/test_standby_upkeep.py` for the hand-over.
 
 **Cost:** A node that drains or repairs a replica for over 10 s serves no session, though it could.

@@ -101,6 +101,9 @@ def test_a_standby_lists_sources_and_tells_a_driver_what_it_is(start_cluster, tm
     assert "STAGE" in sites.standby.cli("query", TOTALS["sql"], "--explain").stdout
     sites.standby.cli("promote")
     assert role_of(sites.standby) == ("off", (False,))
+    eventually(lambda: sites.primary.request("GET", "/readyz").status == 503)
+    with pytest.raises(psycopg.OperationalError, match=r"FATAL: +this cluster's standby has been promoted"):
+        role_of(sites.primary)
 
 
 def test_a_primary_with_a_fast_clock_gives_no_time_in_the_future(start_cluster, tmp_path):

@@ -82,6 +82,15 @@ def test_a_list_may_be_long_with_casts_and_in_either_brackets(shop: Cluster, con
     assert rows == [(b"1" if form.startswith(("ts", "id <>")) else b"3",)], wire.last_error
 
 
+def test_the_days_of_nested_choices_are_found_once(shop: Cluster) -> None:
+    first = "s0 as (select id, ts, qty * interval '1 day 24 hours' as span from t)"
+    step = "s{0} as (select id, ts, case when id > {0} then span else span end as span from s{1})"
+    selects = ", ".join([first, *(step.format(number + 1, number) for number in range(32))])
+    with session(shop) as wire:
+        sql = f"with {selects} select ts + span from s32 where id = 1\nin America/New_York"
+        assert answer(wire, sql) == "2026-03-09 10:00:00-04", wire.last_error
+
+
 def test_an_array_of_any_type_is_sent_in_binary(shop: Cluster) -> None:
     sql = "select array_agg(yen * 0.5), array_agg(qty / 4), array_agg(ts), array_agg(ts::date) from t where id = 1"
     with psycopg.connect(shop.pg_url(), user="admin", password=shop.token) as connection:

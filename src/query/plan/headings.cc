@@ -58,6 +58,7 @@ std::string postgres_name_of(const Syntax& value) {
 }
 
 Oid declared_type_of(const Syntax& value) {
+  if (value.kind == Form::sign && value.args.size() == 1) return declared_type_of(value.args[0]);
   if (value.kind != Form::cast || value.is_array) return 0;
   if (value.name == "float4") return oid::kFloat4;
   if (value.name == "int2" || value.name == "int4") return oid::kInt4;

@@ -79,6 +79,29 @@ Result<TermId> with_days(Terms& terms, TermId interval, Int128 days) {
   return terms.constant(std::move(constant));
 }
 
+// The days of choices, whose branches may share their parts.
+using Found = std::map<TermId, TermId>;
+
+Result<std::optional<TermId>> find_days(Terms& terms, TermId interval, Found& found) {
+  if (const auto known = found.find(interval); known != found.end()) return known->second;
+  if (const std::optional<Constant> constant = terms.constant_at(interval)) return terms.integer(constant->days);
+  if (const Rule rule = rule_of(terms, interval); rule.holds()) return by_rule(terms, interval, rule);
+  if (terms.is_key(interval)) return std::nullopt;
+  const Term term = terms[interval];
+  if (term.op == Op::multiply && term.high.low >= kDaysAreTerm)
+    return static_cast<TermId>(term.high.low - kDaysAreTerm);
+  if (is_call(term, Function::from_text) && terms.level() >= kPinningLevel)
+    return terms.call(Function::from_text, term.args, "+", {.high = {1}});
+  if (term.op != Op::choose && term.op != Op::coalesce) return std::nullopt;
+  const TermId first = term.args[term.args.size() - 2];
+  const std::optional<TermId> of_first = TH_TRY(find_days(terms, first, found));
+  const std::optional<TermId> of_second = of_first ? TH_TRY(find_days(terms, term.args.back(), found)) : std::nullopt;
+  if (!of_first || !of_second) return std::nullopt;
+  const TermId takes_first = term.op == Op::choose ? term.args[0] : TH_TRY(terms.negate(TH_TRY(terms.is_null(first))));
+  const TermId days = TH_TRY(terms.choose(takes_first, *of_first, *of_second));
+  return found[interval] = days;
+}
+
 }  // namespace
 
 Result<TermId> as_interval_like(Terms& terms, TermId length_us, TermId like) {
@@ -102,21 +125,8 @@ Result<TermId> whole_days_of(Terms& terms, TermId interval) {
 
 Result<std::optional<TermId>> days_of(Terms& terms, TermId interval) {
   if (!terms.has_zone()) return terms.integer(0);
-  if (const std::optional<Constant> constant = terms.constant_at(interval)) return terms.integer(constant->days);
-  if (const Rule rule = rule_of(terms, interval); rule.holds()) return by_rule(terms, interval, rule);
-  if (terms.is_key(interval)) return std::nullopt;
-  const Term term = terms[interval];
-  if (term.op == Op::multiply && term.high.low >= kDaysAreTerm)
-    return static_cast<TermId>(term.high.low - kDaysAreTerm);
-  if (is_call(term, Function::from_text) && terms.level() >= kPinningLevel)
-    return terms.call(Function::from_text, term.args, "+", {.high = {1}});
-  if (term.op != Op::choose && term.op != Op::coalesce) return std::nullopt;
-  const TermId first = term.args[term.args.size() - 2];
-  const std::optional<TermId> of_first = TH_TRY(days_of(terms, first));
-  const std::optional<TermId> of_second = of_first ? TH_TRY(days_of(terms, term.args.back())) : std::nullopt;
-  if (!of_first || !of_second) return std::nullopt;
-  const TermId takes_first = term.op == Op::choose ? term.args[0] : TH_TRY(terms.negate(TH_TRY(terms.is_null(first))));
-  return terms.choose(takes_first, *of_first, *of_second);
+  Found found;
+  return find_days(terms, interval, found);
 }
 
 std::int64_t days_of_value(const Terms& terms, TermId interval, Int128 length_us) {
