@@ -1,6 +1,6 @@
 # Once a node is dead, a call with many windows gets `422`
 
-**Status:** Fixed in part.
+**Status:** Fixed.
 
 **Found by:** the services tester, at 192fa76c.
 
@@ -10,8 +10,9 @@
 
 **Fix:** Windows are [joined as they end](windows-wait-for-their-own-memory.md). That call is now answered throughout, with a peak of 269 MiB.
 
-**What is left:** By reading, a call with several times the keys can still fit only while all nodes are there. Smaller shares were not tried for this refusal: they run on the same host, which keeps all their tallies, so they could turn it into a `503` without end.
+A call with several times the keys can still fit only while all nodes are there. A host that leads more than its own partitions, or knows of a node that is away, now answers it with `503 no_memory`.
+Smaller shares would not help: they run on the same host, which keeps all their tallies.
 
-**Test:** `test_windows_need_room_for_their_common_keys_only_once`. None shows what is left.
+**Test:** `test_windows_need_room_for_their_common_keys_only_once` and `test_a_call_that_fits_all_nodes_is_not_refused_for_good_by_fewer`.
 
 **Cost:** That of the early joins.

@@ -16,6 +16,6 @@ to make room for that, but only to their floor. The rest needs a refusal of a ta
 queue only for its first reader took the growth from 30 MiB to 25, where the test allows 15, and was not kept. No smaller size is a bound. That needs
 a node's memory in the catalog, to refuse a table, or the state of cold tables on disk.
 
-**Test:** `test_idle_tables_take_little_memory_in_each_partition`. `test_tables_with_a_row_in_each_partition_take_little_memory` is expected to fail.
+**Test:** `test_idle_tables_take_little_memory_in_each_partition`. `test_tables_with_a_row_in_each_partition_take_little_memory` is a strict expected failure: the node grows by 29 or 30 MiB, where it allows 15.
 
 **Cost:** A partition's first row in a table looks like a restore to slices and table copies, which are made again for it (not measured).

@@ -1,6 +1,6 @@
 # Large rankings over many windows, beside other large calls, take a node past its `memory`
 
-**Status:** Fixed in part. A scan of about a million long keys still takes a node of 512 MiB up to a third past it, and calls over windows with disjoint keys take it to twice that size.
+**Status:** Fixed. What this page calls left was [fixed later](joins-of-windows-pass-memory.md).
 
 **Found by:** a run of `tests/overload/test_mixed_load.py`, at 91e52552.
 

@@ -8,6 +8,9 @@ namespace {
 // In a second. A call takes about five on a node, so this is a hundred calls.
 constexpr std::uint64_t kBusyLeases = 500;
 
+// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
+thread_local const std::shared_ptr<MemoryAccount::Holder>* current_holder = nullptr;
+
 std::uint64_t less(std::uint64_t from, std::uint64_t taken) { return from - std::min(from, taken); }
 
 }  // namespace
@@ -23,27 +26,67 @@ void MemoryAccount::set_bound(std::uint64_t memory_bytes, std::function<void()> 
   give_back_ = std::move(give_back);
 }
 
-Result<> MemoryAccount::admit(std::uint64_t size_bytes, std::uint64_t more_bytes) {
-  const std::uint64_t kept = small_reserve() + cache_floor();
-  if (size_bytes > kSmallBytes && size_bytes > usual_share() - kept) {
-    return fail(Code::budget, "memory", "a node with {} MiB of memory has at most {} MiB for one function or scan",
-                memory_ / 1_MiB, (usual_share() - kept) / 1_MiB);
+MemoryAccount::Scope::Scope(const std::shared_ptr<Holder>& holder) : outer_(std::exchange(current_holder, &holder)) {}
+MemoryAccount::Scope::~Scope() { current_holder = outer_; }
+
+Result<> MemoryAccount::admit(Holder* holder, std::uint64_t size_bytes, std::uint64_t more_bytes) {
+  const auto take_within = [&](std::uint64_t most) {
+    for (std::uint64_t leased = leased_; leased + more_bytes <= most;) {
+      if (leased_.compare_exchange_weak(leased, leased + more_bytes)) return true;
+    }
+    return false;
+  };
+  if (size_bytes > kSmallBytes && size_bytes > work_bytes()) {
+    return fail(Code::budget, holder != nullptr ? kOutgrown : "memory",
+                "a node with {} MiB of memory has at most {} MiB for one function or scan", memory_ / 1_MiB,
+                work_bytes() / 1_MiB);
   }
   const std::uint64_t in_use = busy_ ? std::clamp(cached_.load(), cache_floor(), usual_caches()) : cache_floor();
-  const std::uint64_t most = size_bytes <= kSmallBytes ? usual_share() : less(share_, small_reserve() + in_use);
-  for (std::uint64_t leased = leased_; leased + more_bytes <= most;) {
-    if (leased_.compare_exchange_weak(leased, leased + more_bytes)) return {};
+  if (take_within(size_bytes <= kSmallBytes ? usual_share() : less(share_, small_reserve() + in_use))) return {};
+  if (holder != nullptr) {
+    const std::uint64_t own = holder->held_bytes() + more_bytes;
+    if (const std::uint64_t most = usual_share() - small_reserve(); own > most) {
+      return fail(Code::budget, kOutgrown, "a node with {} MiB of memory has at most {} MiB for one call",
+                  memory_ / 1_MiB, most / 1_MiB);
+    }
+    if (!busy_ && take_within(std::min(share_.load(), own + small_reserve()))) return {};
+    for (std::uint64_t wanted = more_bytes; holder != nullptr; holder = holder->whole_.get())
+      holder->wanted_ = wanted += holder->held_;
   }
   ++refusals_;
   return fail(Code::unavailable, kNoMemory, "other work holds the node's memory, and this call needs {} MiB or more",
-              (size_bytes + 1_MiB - 1) / 1_MiB);
+              (std::max(size_bytes, more_bytes) + 1_MiB - 1) / 1_MiB);
+}
+
+Result<> MemoryAccount::check_room(Holder& holder, std::uint64_t more_bytes) {
+  TH_TRY(admit(&holder, std::min(more_bytes, work_bytes()), more_bytes));
+  leased_ -= more_bytes;
+  return {};
+}
+
+void MemoryAccount::Lease::find_holder() {
+  if (size_bytes_ == 0) holder_ = current_holder != nullptr ? *current_holder : nullptr;
+}
+
+void MemoryAccount::Lease::note_growth(std::uint64_t size_bytes) {
+  if (holder_) holder_->held_ += size_bytes - size_bytes_;
+  size_bytes_ = size_bytes;
 }
 
 Result<> MemoryAccount::Lease::adopt(std::uint64_t size_bytes) {
   if (size_bytes <= size_bytes_) return {};
-  TH_TRY(account_->admit(size_bytes, size_bytes - size_bytes_));
-  size_bytes_ = size_bytes;
+  find_holder();
+  TH_TRY(account_->admit(holder_.get(), size_bytes, size_bytes - size_bytes_));
+  note_growth(size_bytes);
   return {};
+}
+
+void MemoryAccount::Lease::count(std::uint64_t size_bytes) {
+  if (size_bytes <= kUnleasedBytes) return shrink_to(0);
+  if (size_bytes <= size_bytes_) return shrink_to(size_bytes);
+  find_holder();
+  account_->leased_ += size_bytes - size_bytes_;
+  note_growth(size_bytes);
 }
 
 Result<> MemoryAccount::Lease::take(std::uint64_t size_bytes) {
@@ -54,7 +97,7 @@ Result<> MemoryAccount::Lease::take(std::uint64_t size_bytes) {
 
 void MemoryAccount::Lease::insist_on(std::uint64_t size_bytes) {
   if (size_bytes <= std::max(size_bytes_, kSmallBytes)) return;
-  account_->leased_ += size_bytes - std::exchange(size_bytes_, size_bytes);
+  count(size_bytes);
   displace_caches();
 }
 
@@ -68,6 +111,8 @@ void MemoryAccount::Lease::displace_caches() {
 void MemoryAccount::Lease::shrink_to(std::uint64_t size_bytes) {
   if (size_bytes >= size_bytes_) return;
   if (size_bytes_ <= kSmallBytes) account_->small_leases_.fetch_add(1, std::memory_order_relaxed);
+  if (holder_) holder_->held_ -= size_bytes_ - size_bytes;
+  if (size_bytes == 0) holder_.reset();
   account_->leased_ -= std::exchange(size_bytes_, size_bytes) - size_bytes;
 }
 

@@ -113,9 +113,11 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
   void reply(Result<Bytes> merged) {
     report_.partial = [&]() -> Result<Bytes> {
       if (merged && merger_ && merger_->holds_back()) {
-        report_.kept = TH_TRY(
-            relay_.kept_.keep(hold_relayed_tallies(env_, relay_.waves_, *std::move(merger_), sources_, deadline_),
-                              box_.coordinator(), deadline_));
+        auto holding = hold_relayed_tallies(env_, relay_.waves_, *std::move(merger_), sources_, deadline_);
+        holding.is_relayed = true;
+        if (KeptStore::is_large(env_.limits, holding.size_bytes))
+          holding.origin = {checksum(order_.job), order_.targets.partitions};
+        report_.kept = TH_TRY(relay_.kept_.keep(std::move(holding), box_.coordinator(), deadline_));
       }
       return std::move(merged);
     }();

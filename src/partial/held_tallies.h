@@ -18,6 +18,9 @@ class HeldTallies {
   void hold(const Labelling& labelling, RunningTally tally) {
     held_[labelling.tally].labels = std::make_unique<HeldLabels>(labelling, std::move(tally));
   }
+  void keep(std::shared_ptr<const void> lease) {
+    if (lease) leases_.push_back(std::move(lease));
+  }
   bool empty() const { return held_.empty(); }
   std::uint64_t size_bytes() const;
 
@@ -39,6 +42,7 @@ class HeldTallies {
   std::shared_ptr<const Split> split(const Held& held, const abi::TallyView& tally, std::uint32_t count,
                                      std::uint32_t spread) const;
 
+  std::vector<std::shared_ptr<const void>> leases_;
   std::map<std::uint32_t, Held> held_;  // By position.
   mutable std::mutex mutex_;            // Guards each `split`.
 };

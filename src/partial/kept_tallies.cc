@@ -143,7 +143,7 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
       whole_ = [this]() -> Result<std::shared_ptr<const Tallies>> {
         std::shared_ptr<const Tallies> whole = TH_TRY(TH_TRY(abridgement_.whole()).freeze());
         TH_TRY(check_leaders(tallies_->views(), abridgement_, whole->views()));
-        TH_TRY(whole_lease_.adopt(whole->bytes().capacity()));
+        TH_TRY(whole_lease_.adopt(whole->bytes().size()));
         return whole;
       }();
     });
@@ -159,7 +159,7 @@ Result<Bytes> KeptTallies::answer(std::string_view question) const {
 }
 
 std::uint64_t KeptTallies::size_bytes() const {
-  std::uint64_t total = tallies_->bytes().capacity() + (held_ ? held_->size_bytes() : 0);
+  std::uint64_t total = tallies_->bytes().size() + (held_ ? held_->size_bytes() : 0);
   for (const abi::TallyView& tally : tallies_->views()) {
     total += sizeof tally + tally.columns.size() * sizeof(abi::ColumnView);
   }

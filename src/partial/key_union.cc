@@ -29,6 +29,7 @@ void KeyUnion::number_texts(std::span<const abi::TallyView> tallies) {
       std::uint32_t& slot = slots[hash & mask];
       if (slot == 0) {
         texts_.push_back(text);
+        text_bytes_ += text.size();
         slot = tag | static_cast<std::uint32_t>(texts_.size());
       } else if ((slot & ~mask) != tag || texts_[(slot & mask) - 1] != text) {
         continue;

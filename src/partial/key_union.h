@@ -9,6 +9,7 @@ namespace th {
 class KeyUnion {
  public:
   static constexpr std::uint32_t kAbsent = UINT32_MAX;
+  static constexpr std::uint64_t kBytesPerRow = 28;  // About what it takes for each row of its tallies.
 
   // There is at least one, and they outlive it.
   explicit KeyUnion(std::span<const abi::TallyView> tallies);
@@ -16,6 +17,10 @@ class KeyUnion {
   std::size_t size() const { return integers_.size() + texts_.size(); }
   // For each key, its row in one of the tallies.
   TallyRows rows_in(std::size_t tally) const;
+  // At most.
+  std::uint64_t written_bytes() const {
+    return integers_.size() * sizeof(std::int64_t) + texts_.size() * sizeof(std::int32_t) + text_bytes_;
+  }
   // Starts a tally with the keys.
   void write(TallyWriter& out, const abi::TallyHeader& header, std::size_t columns) const;
 
@@ -24,6 +29,7 @@ class KeyUnion {
 
   KeySet integers_{abi::KeyKind::integer};
   std::vector<std::string_view> texts_;
+  std::uint64_t text_bytes_ = 0;
   std::vector<TallyRows> numbers_;  // By tally, and then by row.
 };
 

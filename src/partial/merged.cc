@@ -212,9 +212,10 @@ Footprint MergedTallies::footprint() const {
 }
 
 Bytes MergedTallies::write_whole() const {
-  MemoryAccount::Lease lease;
-  lease.insist_on(2 * footprint().bytes);  // The buffer is copied as it grows.
   Bytes bytes;
+  // A buffer that grows is copied, whereas room that is never written takes no memory.
+  if (const std::uint64_t most_bytes = footprint().bytes; most_bytes > MemoryAccount::kSmallBytes)
+    bytes.reserve(most_bytes);
   TallyWriter out(tallies_.size(), {&bytes});
   for (const MergedTally& tally : tallies_) tally.write(out);
   return bytes;

@@ -90,7 +90,6 @@ class MergedTallies {
   Footprint footprint() const;
   Result<> check(const abi::Budget& budget) const { return footprint().check(budget); }
 
-  Result<std::shared_ptr<const Tallies>> freeze() const { return Tallies::read(write_whole()); }
   Bytes write_whole() const;
   // As a reducer takes it.
   Bytes write_final() const;

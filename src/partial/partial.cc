@@ -82,6 +82,9 @@ bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 
   return best.size() == tally.header.keep && rank_of_row(tally, best.back()) > ceiling;
 }
 
+// With the index of the keys.
+std::uint64_t merged_bytes(Footprint footprint) { return footprint.bytes + 2 * Footprint::kKeyBytes * footprint.keys; }
+
 Result<> check_reply_size(std::uint64_t size_bytes, const abi::Budget& budget) {
   if (size_bytes <= budget.call_bytes) return {};
   return fail(Code::budget, "partial_bytes", "one host's partial is {} bytes, and at most {} may reach a coordinator",
@@ -132,6 +135,14 @@ Partial::Partial(Partial&&) noexcept = default;
 Partial& Partial::operator=(Partial&&) noexcept = default;
 Partial::~Partial() = default;
 
+// Holds a lease of just this much.
+Result<> Partial::cover(std::uint64_t size_bytes) {
+  if (size_bytes <= MemoryAccount::kUnleasedBytes) return lease_.reset(), Result<>();
+  if (!lease_) lease_ = std::make_unique<MemoryAccount::Lease>();
+  lease_->shrink_to(size_bytes);
+  return lease_->grow_to(size_bytes);
+}
+
 Result<> Partial::add(Bytes guest_output, const abi::Budget& budget) {
   return add(TH_TRY(Tallies::read(std::move(guest_output))), budget);
 }
@@ -140,23 +151,39 @@ Result<> Partial::add(std::shared_ptr<const Tallies> tallies, const abi::Budget&
   if (tallies->views().empty()) return {};
   if (!only_ && !merged_) {
     only_ = std::move(tallies);
-    return Footprint::of(only_->views()).check(budget);
+    TH_TRY(Footprint::of(only_->views()).check(budget));
+    return cover(only_->bytes().size());
   }
+  MemoryAccount::Lease incoming;
+  incoming.count(tallies->bytes().size());
   if (!merged_) {
     merged_ = std::make_unique<MergedTallies>();
-    TH_TRY(merged_->add(std::exchange(only_, nullptr)->views(), budget));
+    TH_TRY(add(std::exchange(only_, nullptr), budget));
   }
-  return merged_->add(tallies->views(), budget);
+  // Their keys may be the same, so no more is certain beforehand.
+  const Footprint theirs = Footprint::of(tallies->views());
+  TH_TRY(theirs.check(budget));
+  TH_TRY(cover(std::max(merged_bytes(merged_->footprint()), merged_bytes(theirs))));
+  TH_TRY(merged_->add(tallies->views(), budget));
+  return cover(merged_bytes(merged_->footprint()));
 }
 
 Result<> Partial::merge(Partial other, const abi::Budget& budget) {
   if (other.merged_ && !merged_) std::swap(*this, other);
-  if (other.merged_) return add(TH_TRY(other.merged_->freeze()), budget);
+  if (other.merged_) TH_TRY(other.freeze());
+  other.lease_.reset();
   return other.only_ ? add(std::move(other.only_), budget) : Result<>();
 }
 
 Result<std::shared_ptr<const Tallies>> Partial::freeze() {
-  if (merged_) only_ = TH_TRY(std::exchange(merged_, nullptr)->freeze());
+  if (merged_) {
+    MemoryAccount::Lease written;
+    TH_TRY(written.cover(merged_->footprint().bytes));
+    Bytes bytes = std::exchange(merged_, nullptr)->write_whole();
+    only_ = TH_TRY(Tallies::read(std::move(bytes)));
+    written.shrink_to(0);
+    TH_TRY(cover(only_->bytes().size()));
+  }
   return only_ ? only_ : Tallies::read({});
 }
 

@@ -112,10 +112,12 @@ class Partial {
 
   Result<std::shared_ptr<const Tallies>> freeze();
   Result<> add(std::shared_ptr<const Tallies> tallies, const abi::Budget& budget);
+  Result<> cover(std::uint64_t size_bytes);
 
   // At most one is set. A lone output is used as it came.
   std::shared_ptr<const Tallies> only_;
   std::unique_ptr<MergedTallies> merged_;
+  std::unique_ptr<MemoryAccount::Lease> lease_;  // For either. Null while they are small.
 };
 
 // The coordinator's side: merges the replies that the gate accepted, and leads top-K rounds until the result is exact.

@@ -11,6 +11,8 @@ Result<RunningPartial> RunningPartial::of(std::span<const abi::TallyLayout> layo
   TH_ENSURE(joined->views().size() == layouts.size(), "a partial has the tallies of its stage");
   RunningPartial all;
   all.windows_ = windows;
+  MemoryAccount::Lease copies;
+  std::uint64_t copied_bytes = windows > 1 ? joined->bytes().size() : 0;
   for (std::size_t at = 0; at < layouts.size(); ++at) {
     const abi::TallyView& tally = joined->views()[at];
     TH_ENSURE(tally.columns.size() == (layouts[at].columns.size() + (layouts[at].scalar ? 0 : 1)) * windows,
@@ -18,7 +20,9 @@ Result<RunningPartial> RunningPartial::of(std::span<const abi::TallyLayout> layo
     // Each gets bytes of its own, which go when it has a new base.
     std::shared_ptr<const Tallies> own = joined;
     if (layouts.size() > 1) {
+      TH_TRY(copies.cover(copied_bytes += encoded_bytes(tally)));
       Bytes bytes;
+      bytes.reserve(encoded_bytes(tally) + kUsualPartialBytes);
       TallyWriter out(1, {&bytes});
       write_all(out, tally);
       own = TH_TRY(Tallies::read(std::move(bytes)));
@@ -62,12 +66,15 @@ Result<Partial> RunningPartial::ranked(std::span<const abi::TallyHeader> headers
                                        const abi::Budget& budget) const {
   Bytes bytes;
   TallyWriter out(tallies_.size(), {&bytes});
+  MemoryAccount::Lease copies;
+  std::uint64_t copied_bytes = 0;
   Footprint left_out;  // The caps hold for all keys of a spanning top.
   for (std::size_t at = 0; at < tallies_.size(); ++at) {
     const RunningTally& tally = tallies_[at];
     const abi::TallyHeader& header = headers[at];
     const bool decides =
         header.ranking == abi::Ranking::local || (header.ranking == abi::Ranking::spanning && is_alone);
+    if (!decides) TH_TRY(copies.cover(copied_bytes += 2 * tally.size_bytes()));
     Bytes own;
     TallyWriter alone(1, {&own});
     decides ? tally.write(alone, tally.best(header.keep)) : tally.write(alone);
@@ -81,6 +88,7 @@ Result<Partial> RunningPartial::ranked(std::span<const abi::TallyHeader> headers
   }
   const Footprint written = Footprint::of(TH_TRY(read_tallies(bytes)));
   TH_TRY((Footprint{written.keys + left_out.keys, written.bytes + left_out.bytes}.check(budget)));
+  copies.shrink_to(0);
   Partial partial;
   TH_TRY(partial.add(std::move(bytes), budget));
   return partial;

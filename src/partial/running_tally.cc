@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/ensure.h"
+#include "base/memory_account.h"
 #include "partial/flat_tally.h"
 #include "partial/row_index.h"
 #include "partial/splice.h"
@@ -13,6 +14,7 @@ namespace {
 
 // A key of a new base is copied, indexed and grouped in about the time that it takes to copy one of a patch.
 constexpr std::uint64_t kCopiesForABase = 1;
+constexpr std::uint64_t kLeasedFromOneIn = 32;  // Of the memory.
 
 bool is_count(std::size_t column, std::size_t columns, std::size_t counted_windows) {
   return counted_windows != 0 && (column + 1) % (columns / counted_windows) == 0;
@@ -56,6 +58,7 @@ struct RunningTally::Stored {
   abi::TallyView shown;
 
   std::mutex mutex;  // Guards the rest.
+  std::weak_ptr<const void> lease;
   std::optional<RowIndex> rows;
   std::vector<abi::KeyPart> parts;
   std::shared_ptr<const Groups> groups;
@@ -80,6 +83,17 @@ std::uint64_t RunningTally::size_bytes() const {
   for (const auto& layer : layers_)
     total += sizeof *layer + encoded_bytes(layer->counted) + layer->counted.size() * kDerivedBytesPerKey;
   return total;
+}
+
+std::shared_ptr<const void> RunningTally::lease() const {
+  if (size_bytes() <= MemoryAccount::of_process().bound_bytes() / kLeasedFromOneIn) return nullptr;
+  Stored& base = *layers_[kBase];
+  const std::lock_guard lock(base.mutex);
+  if (auto shared = base.lease.lock()) return shared;
+  const auto lease = std::make_shared<MemoryAccount::Lease>();
+  lease->count(size_bytes());
+  base.lease = lease;
+  return lease;
 }
 
 Result<std::shared_ptr<const Tallies>> RunningTally::counted() const {

@@ -35,6 +35,8 @@ class RunningTally {
     return layer == kBase ? hidden_ : std::span<const std::uint32_t>();
   }
   std::uint64_t size_bytes() const;
+  // A cache cannot free what a call still uses. So a very large base counts as work, once, while any of these lives.
+  std::shared_ptr<const void> lease() const;
 
   // The keys are of its kind.
   Rows find(const abi::TallyView& keys) const;

@@ -159,8 +159,8 @@ Bytes key_list_of(const abi::TallyView& tally, std::span<const std::uint32_t> ro
 }
 
 Result<std::shared_ptr<const Tallies>> Tallies::read(Bytes bytes) {
-  // How the buffer grew depends on timing, which must not decide whether a call fits a node's memory.
-  if (bytes.capacity() > 1_MiB) bytes.shrink_to_fit();
+  // It is counted by its size.
+  if (bytes.capacity() > std::max(1_MiB, bytes.size() + bytes.size() / 8)) bytes.shrink_to_fit();
   auto tallies = std::make_shared<Tallies>();
   tallies->bytes_ = std::move(bytes);
   tallies->views_ = TH_TRY(read_tallies(tallies->bytes_));

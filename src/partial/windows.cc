@@ -1,5 +1,7 @@
 #include "partial/windows.h"
 
+#include <deque>
+
 #include "base/memory_account.h"
 #include "partial/key_union.h"
 #include "partial/merged.h"
@@ -50,9 +52,45 @@ std::vector<abi::TallyView> window_of(const Tallies& join, std::size_t window, s
   return tallies;
 }
 
-// The first `alike` windows have the same keys.
-Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows, std::size_t alike, Footprint& total,
-                      const abi::Budget& budget) {
+// At most, for `keys` keys of all windows.
+std::uint64_t written_bytes(const abi::TallyView& window, std::uint64_t keys) {
+  constexpr std::uint64_t kHeaderBytes = 32;
+  std::uint64_t total = 0;
+  for (const abi::ColumnView& column : window.columns) {
+    total += kHeaderBytes;
+    if (column.header.sparse) {
+      total += keys * sizeof(std::int32_t) + column.indexes.bytes().size() + column.values.bytes().size();
+    } else if (column.header.merge == abi::Merge::sum) {
+      total += keys * std::max<std::uint64_t>(column.values.width(), sizeof(std::int32_t));
+    } else {
+      total += keys * (window.size() < keys ? sizeof(abi::Wide) : column.values.width());
+    }
+  }
+  return total;
+}
+
+// One tally in all windows. It has every key in every window, so it may take many times what they do.
+struct Join {
+  std::vector<abi::TallyView> windows;
+  std::size_t alike;  // The first so many have the same keys.
+  KeyUnion keys{std::span(windows).subspan(alike - 1)};
+
+  std::size_t columns() const { return windows.size() * windows.front().columns.size(); }
+
+  std::uint64_t size_bytes() const {
+    std::uint64_t total = kUsualPartialBytes + keys.written_bytes();
+    for (const abi::TallyView& window : windows) total += written_bytes(window, keys.size());
+    return total;
+  }
+
+  void write(TallyWriter& out) const {
+    keys.write(out, windows.front().header, columns());
+    for (std::size_t window = 0; window < windows.size(); ++window)
+      write_window(out, windows[window], keys.rows_in(window < alike ? 0 : window - alike + 1));
+  }
+};
+
+Result<> check_joinable(std::span<const abi::TallyView> windows) {
   const abi::TallyView& like = windows.front();
   const std::size_t columns = windows.size() * like.columns.size();
   if (columns > abi::kMaxTallyColumns) {
@@ -65,14 +103,6 @@ Result<> write_joined(TallyWriter& out, std::span<const abi::TallyView> windows,
     }
     TH_TRY(MergedTally(like).expect(window));
   }
-  const KeyUnion keys(windows.subspan(alike - 1));
-  total.keys += keys.size();
-  total.bytes += keys.size() * (Footprint::kKeyBytes + Footprint::kValueBytes * columns);
-  TH_TRY(total.check(budget));
-
-  keys.write(out, like.header, columns);
-  for (std::size_t window = 0; window < windows.size(); ++window)
-    write_window(out, windows[window], keys.rows_in(window < alike ? 0 : window - alike + 1));
   return {};
 }
 
@@ -92,14 +122,12 @@ Result<std::shared_ptr<const Tallies>> side_by_side(std::span<const std::shared_
   std::vector<std::span<const abi::TallyView>> partials(earlier.begin(), earlier.end());
   for (const auto& window : windows.subspan(1)) partials.push_back(window->views());
   const auto like = std::ranges::max(partials, {}, [](auto tallies) { return tallies.size(); });
-  Bytes bytes;
   if (like.empty()) return windows[0];
-  std::size_t size_bytes = 0;
-  for (const auto& window : windows) size_bytes += window->bytes().size();
   MemoryAccount::Lease lease;
-  lease.insist_on(size_bytes);
-  bytes.reserve(size_bytes + size_bytes / 4);
-  TallyWriter out(like.size(), {&bytes});
+  std::uint64_t union_bytes = 0;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t spare_bytes = 0;
+  std::deque<Join> joins;
   Footprint total;
   for (std::size_t position = 0; position < like.size(); ++position) {
     std::vector<abi::TallyView> tallies;
@@ -108,10 +136,26 @@ Result<std::shared_ptr<const Tallies>> side_by_side(std::span<const std::shared_
       tallies.push_back(position < partial.size() ? partial[position] : like[position]);
       if (position >= partial.size()) tallies.back().keys = {};
     }
-    TH_TRY(write_joined(out, tallies, in_first, total, budget));
+    TH_TRY(check_joinable(tallies));
+    for (const abi::TallyView& tally : std::span(tallies).subspan(in_first - 1))
+      union_bytes += tally.size() * KeyUnion::kBytesPerRow;
+    TH_TRY(lease.cover(union_bytes));
+    const Join& join = joins.emplace_back(std::move(tallies), in_first);
+    total.keys += join.keys.size();
+    total.bytes += join.keys.size() * (Footprint::kKeyBytes + Footprint::kValueBytes * join.columns());
+    TH_TRY(total.check(budget));
+    size_bytes += join.size_bytes();
+    // The keys are gathered first, and that copy goes before the columns come.
+    spare_bytes = std::max(spare_bytes, std::max(2 * join.keys.written_bytes(), join.size_bytes()) - join.size_bytes());
   }
-  // What is kept is leased by its capacity.
-  if (bytes.capacity() > bytes.size() * 3 / 2 + MemoryAccount::kSmallBytes) bytes.shrink_to_fit();
+  MemoryAccount::Lease spare;
+  TH_TRY(spare.cover(spare_bytes));
+  MemoryAccount::Lease written;
+  TH_TRY(written.cover(size_bytes));
+  Bytes bytes;
+  bytes.reserve(size_bytes);
+  TallyWriter out(like.size(), {&bytes});
+  for (const Join& join : joins) join.write(out);
   std::shared_ptr<const Tallies> joined = TH_TRY(Tallies::read(std::move(bytes)));
   TH_TRY(Footprint::of(joined->views()).check(budget));
   return joined;

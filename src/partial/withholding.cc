@@ -72,6 +72,7 @@ Result<> Withholding::tell(std::uint32_t position, TallyWriter& out, disclosure:
                            HeldTallies& held) const {
   const abi::TallyView& tally = partial_->views()[position];
   disclosure::Withheld withheld{.tally = position, .keys = tally.size(), .bytes_per_key = bytes_per_key(tally)};
+  if (declared_.running != nullptr && declared_.stays(position)) held.keep((*declared_.running)[position].lease());
   if (const Labelling* const labelling = declared_.labelling_of(position)) {
     withheld.pieces = {labelling->own->digest};
     withheld.piece_bytes = labelling->own->size_bytes();

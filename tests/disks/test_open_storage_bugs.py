@@ -22,7 +22,7 @@ def test_idle_tables_take_little_memory_in_each_partition(start_cluster):
     assert resident_mib(cluster) - before < 15
 
 
-@pytest.mark.xfail(reason="the state of a table with rows is in no budget", raises=AssertionError, strict=False)
+@pytest.mark.xfail(reason="the state of a table with rows is in no budget", raises=AssertionError, strict=True)
 def test_tables_with_a_row_in_each_partition_take_little_memory(start_cluster):
     cluster = start_cluster(nodes=1, partitions=600, limits={"new_rows_bytes": "1MiB"})
     schema = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}

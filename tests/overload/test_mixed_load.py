@@ -141,7 +141,6 @@ def test_nodes_stay_within_memory_and_then_serve_again(start_cluster: StartClust
     assert peak_mib_under_load(start_cluster, tmp_path) <= MEMORY_MIB
 
 
-@pytest.mark.xfail(reason="merged tallies have no lease", raises=AssertionError, strict=False)
 def test_nodes_stay_within_memory_with_three_times_the_keys(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -32,8 +32,8 @@ constexpr std::size_t kMostWindowsAtOnce = 2;
 // Those that have finished are joined early once they take this part of the cap on a partial. Each has its own copy
 // of its keys, and a join has one for all.
 constexpr std::uint64_t kJoinedFromOneIn = 8;
-// A scan that may be waiting for the memory of its own order's windows gives up at this pause.
-constexpr Duration kLongestPauseIfCrowded = 400ms;
+// A scan that finds no memory gives up at this pause, so that its order's windows do not hold up other work.
+constexpr Duration kLongestPauseOfAScan = 400ms;
 
 // The stretch of the order column that an order reads, and about how many rows lie in one unit of it.
 struct Extent {
@@ -132,7 +132,10 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     owner_.scheduler_.submit(
         part_.job.flow, part_.turn(), {}, place, [self = shared_from_this(), work, then]() mutable {
           const Instant start = self->loop_.now();
-          auto result = work();
+          auto result = [&] {
+            const MemoryAccount::Scope scope(self->room_.holder());
+            return work();
+          }();
           self->worked_ += self->loop_.now() - start;
           Loop& loop = self->loop_;
           loop.post([self = std::move(self), result = std::move(result), then]() mutable { then(std::move(result)); });
@@ -180,6 +183,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   // That outcome stands.
   void scan_simply() {
     running_order_.reset();
+    drop_windows();
+    room_.release();
     owner_.runner_.scan(simple_order(), std::bind_front(&Run::conclude, shared_from_this()));
   }
 
@@ -253,7 +258,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     OrderRun::Setup setup = part_;
     setup.job.narrow_to(windows_[window]);
     setup.counted = running_order_ != nullptr;
-    if (room_.may_crowd_out_scan()) setup.longest_memory_pause = kLongestPauseIfCrowded;
+    setup.holder = room_.holder();
+    setup.longest_memory_pause = kLongestPauseOfAScan;
     return setup;
   }
 
@@ -292,6 +298,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   void drop_windows() {
     outcomes_.clear();
     in_first_ = 1;
+    room_.hold(0);
   }
 
   void run_windows() {
@@ -315,7 +322,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   std::uint64_t held_bytes() const {
     std::uint64_t total = 0;
     for (const Outcome& outcome : outcomes_) {
-      if (const auto& kept = outcome.disclosure->kept) total += kept->size_bytes();
+      if (outcome.disclosure && outcome.disclosure->kept) total += outcome.disclosure->kept->size_bytes();
     }
     return total;
   }
@@ -339,27 +346,36 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   void go_on_within_room() {
-    Result<> room = room_.reserve(held_bytes(), outcomes_.size(), windows_.size());
-    if (room) return outcomes_.size() < windows_.size() ? run_next_windows() : on_all_windows();
+    room_.hold(held_bytes());
+    Result<> room = room_.reserve(outcomes_.size(), windows_.size());
+    if (!room) return wait_for_room(failure(std::move(room).error()));
+    outcomes_.size() < windows_.size() ? run_next_windows() : on_all_windows();
+  }
+
+  // It starts from the first window again, and ends with the refusal if it cannot.
+  void wait_for_room(Outcome refusal) {
     drop_windows();
-    if (room.error().reason != kNoMemory || part_.is_withdrawn() ||
+    if (refusal.disclosure.error().reason != kNoMemory || part_.is_withdrawn() || room_.must_give_way() ||
         loop_.now() + Scheduler::kLongTask >= part_.deadline)
-      return finish(failure(std::move(room).error()));
+      return conclude(std::move(refusal));
+    // Those who wait for its partial may hold the memory that it lacks.
+    if (room_.holder()->wanted_bytes() > 0) stop_making();
     loop_.start_timer(Scheduler::kLongTask, [self = shared_from_this()] { self->go_on_within_room(); });
   }
 
   void on_outcome(std::size_t window, Outcome outcome) {
     worked_ += outcome.worked;
     outcomes_[window] = std::move(outcome);
+    room_.hold(held_bytes());
     if (--running_ == 0) on_outcomes();
   }
 
   void on_outcomes() {
     for (Outcome& outcome : outcomes_) {
-      if (outcome.disclosure) continue;
-      const bool had_every_try = loop_.now() + kLongestPauseIfCrowded < part_.deadline;
-      if (had_every_try) outcome.disclosure.error() = room_.explain(outcome.disclosure.error());
-      return finish(std::move(outcome));
+      if (!outcome.disclosure) return finish(std::move(outcome));
+    }
+    for (const Reading& reading : readings_) {
+      if (!reading.read) return conclude(failure(reading.read.error()));
     }
     if (windows_.size() <= kMostWindowsAtOnce || outcomes_.empty()) return on_all_windows();
     if (!is_worth_joining()) return go_on_within_room();
@@ -385,8 +401,12 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   void finish(Outcome outcome) {
-    const bool may_scan = ranks_ && !outcome.disclosure && outcome.disclosure.error().code != Code::internal;
-    may_scan ? scan_simply() : conclude(std::move(outcome));
+    if (outcome.disclosure) return conclude(std::move(outcome));
+    if (ranks_ && outcome.disclosure.error().code != Code::internal) return scan_simply();
+    if (outcome.disclosure.error().reason != kNoMemory || outcomes_.empty()) return conclude(std::move(outcome));
+    TH_PROBE("windows.found_no_memory");
+    room_.note_refusal();
+    wait_for_room(std::move(outcome));
   }
 
   // It says which versions the order has moved to by now, unless the outcome is of still later ones.
@@ -406,11 +426,14 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       if (const auto& piece = labellings_[reading.labelling].own) owner_.pieces_.add(reading.setup, piece);
     }
     if (outcome.disclosure && running_order_ && outcomes_.empty() && !ranks_) offer_for_comparison();
-    if (making_) {
-      auto waiting = owner_.making_.extract(*making_);
-      for (Task& task : waiting.mapped()) task();
-    }
+    stop_making();
     take_done()(std::move(outcome));
+  }
+
+  void stop_making() {
+    if (!making_) return;
+    auto waiting = owner_.making_.extract(*std::exchange(making_, std::nullopt));
+    for (Task& task : waiting.mapped()) task();
   }
 
   void offer_for_comparison() {
@@ -435,8 +458,9 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   }
 
   Result<Disclosure> disclose(std::vector<Disclosure> partials, std::uint64_t rows) {
-    for (Reading& reading : readings_) {
-      labellings_[reading.labelling].own = TH_TRY(LabelPiece::of(TH_TRY(std::move(reading.read)).kept->listed()));
+    for (const Reading& reading : readings_) {
+      auto& own = labellings_[reading.labelling].own;
+      if (!own) own = TH_TRY(LabelPiece::of(reading.read->kept->listed()));
     }
     if (running_order_) {
       std::vector<std::shared_ptr<const Tallies>> counted;
@@ -444,6 +468,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       if (!counted.empty()) TH_TRY(running_order_->keep(counted, rows));
       if (ranks_)
         return TH_TRY(running_order_->ranked(*ranks_, budget_)).disclose(sources_, budget_, part_.job.forecast);
+      const MemoryAccount::Scope of_the_call(part_.holder);  // Which keeps it for later rounds.
       return running_order_->partial()->disclose({orderings_, &labellings_}, sources_, budget_);
     }
     // A host without rows has to name its pieces too, which it does under their tallies.
@@ -498,7 +523,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
 
   std::vector<Outcome> outcomes_;  // By window, of those that have started.
   std::size_t in_first_ = 1;  // The first has the tallies of this many windows, and the others among those have none.
-  WindowRoom room_{owner_.holders_};
+  WindowRoom room_{owner_.turns_, part_.deadline, part_.holder};
   std::vector<Labelling> labellings_;
   std::vector<Reading> readings_;
   std::size_t running_ = 0;

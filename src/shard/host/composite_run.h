@@ -32,7 +32,7 @@ class CompositeRunner {
   OrderRunner& runner_;
   ReuseComparison& comparison_;
   OwnPieces pieces_;
-  const WindowRoom::Holders holders_ = std::make_shared<std::monostate>();
+  WindowRoom::Turns turns_;
   // The running partials that are being made, and what waits for each.
   std::map<running::RunningOrder::Name, std::vector<Task>> making_;
 };

@@ -12,6 +12,12 @@ namespace {
 
 // Trying the direct link again costs a call half of its time, and a detour only some of the coordinator's bandwidth.
 constexpr Duration kDetourLasts = 1min;
+// A slice of a shuffle takes up to about an eighth of this.
+constexpr std::uint64_t kMemoryForASlice = 512_MiB;
+// The answers, their merge, and what is written of that.
+constexpr std::uint64_t kCopiesOfASlice = 4;
+// A plan sends a host fewer orders than this, so smaller tallies cannot fill the store by themselves.
+constexpr std::uint64_t kLargeTalliesInAStore = 256;
 
 }  // namespace
 
@@ -28,6 +34,10 @@ KeptStore::KeptStore(Env& env, Bus& bus) : env_(env), bus_(bus), last_id_(env.lo
     }
     for (const KeptId id : orphans) release(id);
   });
+}
+
+bool KeptStore::is_large(const Limits& limits, std::uint64_t size_bytes) {
+  return size_bytes > limits.kept_tally_bytes / kLargeTalliesInAStore;
 }
 
 Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Origin origin, NodeId owner,
@@ -51,7 +61,8 @@ std::uint64_t KeptStore::bytes_of_whole_job(const Holding& holding) const {
   for (const auto& [id, kept] : kept_) {
     const auto& [job, partitions] = kept.holding.origin;
     const auto is_counted = [&](PartitionId partition) { return counted.contains(partition); };
-    if (job != holding.origin.job || partitions.empty() || std::ranges::any_of(partitions, is_counted)) continue;
+    if (job != holding.origin.job || kept.holding.is_relayed != holding.is_relayed) continue;
+    if (partitions.empty() || std::ranges::any_of(partitions, is_counted)) continue;
     counted.insert(partitions.begin(), partitions.end());
     size_bytes += kept.holding.size_bytes;
   }
@@ -63,8 +74,12 @@ Result<KeptId> KeptStore::keep(Holding holding, NodeId owner, Instant deadline) 
   const std::uint64_t most = env_.limits.kept_tally_bytes;
   const bool dear = holding.size_bytes > MemoryAccount::kSmallBytes;
   const std::uint64_t room = most - (dear ? most / 8 : 0);
-  if (!kept_.empty() && kept_bytes_ + holding.size_bytes > room) {
-    if (const std::uint64_t own = bytes_of_whole_job(holding); own > std::max(room, holding.size_bytes)) {
+  // One call may need this node as a host and as a relay, so neither role counts against the other.
+  const std::uint64_t with_it =
+      (holding.is_relayed ? relayed_bytes_ : kept_bytes_ - relayed_bytes_) + holding.size_bytes;
+  // Which relay gets how much of a call varies, so that never ends one for good.
+  if (with_it > std::max(room, holding.size_bytes) && !(holding.is_relayed && bytes_of_whole_job(holding) == with_it)) {
+    if (!holding.is_relayed && bytes_of_whole_job(holding) > std::max(room, holding.size_bytes)) {
       return fail(
           Code::budget, "memory",
           "the tallies of this top-K take more than node {}'s kept_tally_bytes of {} MiB, which grows with its memory",
@@ -75,6 +90,7 @@ Result<KeptId> KeptStore::keep(Holding holding, NodeId owner, Instant deadline) 
   MemoryAccount::Lease lease;
   TH_TRY(lease.adopt(holding.size_bytes));
   kept_bytes_ += holding.size_bytes;
+  if (holding.is_relayed) relayed_bytes_ += holding.size_bytes;
   const KeptId id = last_id_ = last_id_.next();
   const Duration lifetime = std::max(deadline - env_.loop.now(), Duration{});
   kept_.emplace(id, Kept{std::move(holding), owner, env_.loop.start_timer(lifetime, [this, id] { release(id); }),
@@ -89,13 +105,33 @@ void KeptStore::release(KeptId id) {
   if (!entry) return;
   auto& [holding, owner, expiry, lease] = entry.mapped();
   kept_bytes_ -= holding.size_bytes;
+  if (holding.is_relayed) relayed_bytes_ -= holding.size_bytes;
   env_.loop.cancel_timer(expiry);
   if (holding.on_release) holding.on_release();
 }
 
 void KeptStore::answer(NodeId asker, Question question, Done<Bytes> done) {
   if (question.slice_of.empty()) return answer_locally(question.kept, std::move(question.bytes), std::move(done));
-  answer_slice(asker, std::move(question), std::move(done));
+  const std::pair shuffle(question.slice_of.front().host, question.slice_of.front().kept);
+  shuffles_[shuffle].waiting.emplace_back([=, this, question = std::move(question), done = std::move(done)]() mutable {
+    answer_slice(asker, std::move(question), [=, this, done = std::move(done)](Result<Bytes> winners) mutable {
+      done(std::move(winners));
+      --shuffles_.at(shuffle).running;
+      start_slices(shuffle);
+    });
+  });
+  start_slices(shuffle);
+}
+
+// All slices together hold every tally several times over. Each call has its own line, as a slice may wait for a host.
+void KeptStore::start_slices(ShuffleId id) {
+  const std::uint64_t places = std::max<std::uint64_t>(MemoryAccount::of_process().bound_bytes() / kMemoryForASlice, 1);
+  Shuffle& shuffle = shuffles_.at(id);
+  for (; !shuffle.waiting.empty() && shuffle.running < places; shuffle.waiting.pop_front()) {
+    ++shuffle.running;
+    env_.loop.post(std::move(shuffle.waiting.front()));
+  }
+  if (shuffle.running == 0) shuffles_.erase(id);
 }
 
 void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {
@@ -130,6 +166,8 @@ void KeptStore::answer_slice(NodeId asker, Question question, Done<Bytes> done) 
     Question question;
     Done<Bytes> done;  // Null once it has failed.
     std::vector<Bytes> answers;
+    std::uint64_t size_bytes = 0;
+    MemoryAccount::Lease lease;
   };
   const auto all = std::make_shared<Gathering>(std::move(question), std::move(done));
   const Duration patience = std::max(env_.limits.give_up_host_after, Duration(all->question.time_left_us / 2));
@@ -137,6 +175,7 @@ void KeptStore::answer_slice(NodeId asker, Question question, Done<Bytes> done) 
     fetch(source.host, asker, {source.kept, all->question.bytes}, patience, [this, all](Result<Bytes> slice) {
       if (!all->done) return;
       if (!slice) return std::exchange(all->done, nullptr)(std::move(slice));
+      all->lease.count(kCopiesOfASlice * (all->size_bytes += slice->size()));
       all->answers.push_back(*std::move(slice));
       if (all->answers.size() < all->question.slice_of.size()) return;
       const abi::Budget budget = all->question.slice_budget.value_or(env_.limits.default_budget);

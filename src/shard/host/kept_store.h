@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -24,10 +25,13 @@ class KeptStore {
     Fn<void(Bytes question, Done<Bytes>)> answer;
     Task on_release;  // May be null.
     Origin origin;
+    bool is_relayed = false;
   };
 
   KeptStore(Env& env, Bus& bus);
 
+  // Smaller ones need no origin.
+  static bool is_large(const Limits& limits, std::uint64_t size_bytes);
   Result<KeptId> keep(std::shared_ptr<const KeptTallies> tallies, Origin origin, NodeId owner, Instant deadline);
   Result<KeptId> keep(Holding holding, NodeId owner, Instant deadline);
   void release(KeptId id);
@@ -42,8 +46,15 @@ class KeptStore {
     MemoryAccount::Lease lease;
   };
 
+  using ShuffleId = std::pair<NodeId, KeptId>;  // Its first source.
+  struct Shuffle {
+    std::uint64_t running = 0;
+    std::deque<Task> waiting;
+  };
+
   std::uint64_t bytes_of_whole_job(const Holding& holding) const;
   void answer_locally(KeptId id, Bytes question, Done<Bytes> done);
+  void start_slices(ShuffleId id);
   void answer_slice(NodeId asker, Question question, Done<Bytes> done);
   void fetch(NodeId host, NodeId asker, const FetchSlice& request, Duration patience, Done<Bytes> done);
 
@@ -52,6 +63,8 @@ class KeptStore {
   KeptId last_id_;  // Starts at random, so that an id from an earlier run names nothing.
   std::map<KeptId, Kept> kept_;
   std::uint64_t kept_bytes_ = 0;
+  std::uint64_t relayed_bytes_ = 0;  // Of those.
+  std::map<ShuffleId, Shuffle> shuffles_;
   std::map<NodeId, Instant> cut_until_;  // Of hosts that failed to give a slice directly.
 };
 

@@ -17,13 +17,18 @@ namespace {
 // Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
 constexpr Duration kWorthAnIdleWorker = 3ms;
 constexpr Duration kWorthABusyWorker = 25ms;
-// A plan sends a host fewer orders than this, so smaller tallies cannot fill the store by themselves.
-constexpr std::uint64_t kLargeTalliesInAStore = 256;
 
 // Null unless the node has a sound replica.
 std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, GroupId group) {
   const auto machine = replicas.machine(group);
   return machine ? static_cast<const Partition&>(*machine).version() : nullptr;
+}
+
+// Whether one call needs both, as when its plan has this host's partitions in several shares.
+bool continues(const Order& order, const Order& next) {
+  const auto& [earlier, later] = std::tie(order.targets.partitions, next.targets.partitions);
+  return !order.targets.keys && !earlier.empty() && !later.empty() && earlier.back() < later.front() &&
+         order.job == next.job;
 }
 
 HostWaits waits_of(const OrderRun::Outcome& outcome, Duration fence, Duration since_fence) {
@@ -65,7 +70,7 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
       rows_(env.metrics.counter("shard_rows_total", "Rows delivered to functions")),
       worked_s_(env.metrics.counter("shard_seconds_total", "Workers' time in scans, functions and merges")) {
   meter_.watch({[this] { return scheduler_.busy(); }, [this] { return scheduler_.busy_with_calls(); },
-                [this] { return scheduler_.queueing_delay(); }});
+                [this] { return scheduler_.queueing_delay(); }, [this] { return runner_.sums().disk_delay(); }});
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
 }
 
@@ -136,7 +141,12 @@ void ShardHost::fence(NodeId from, std::vector<Order> orders) {
       // Since the fence, a replica may have gone back in a repair, or on past a leader that has taken over.
       if (entry.version->index() < outcomes[i].index || !replicas_.leads(groups[i])) entry.version = nullptr;
     }
-    for (Order& order : orders) load_program({from, arrived, std::move(order), {}, wave});
+    std::shared_ptr<MemoryAccount::Holder> call;
+    for (std::size_t at = 0; at < orders.size(); ++at) {
+      if (!call) call = std::make_shared<MemoryAccount::Holder>();
+      const bool goes_on = at + 1 < orders.size() && continues(orders[at], orders[at + 1]);
+      load_program({from, arrived, std::move(orders[at]), {}, wave, goes_on ? call : std::exchange(call, nullptr)});
+    }
   };
   replicas_.fence(std::move(groups), env_.limits.fence_patience, std::move(on_fenced), majority, Reach::acknowledged);
 }
@@ -189,23 +199,24 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .pinned = std::move(accepted.wave),
                         .deadline = deadline,
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
-                        .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr};
+                        .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr,
+                        .holder = accepted.call};
   setup.dear = setup.turn().cost > env_.limits.call_wait_target;
   Fn<void(OrderRun::Outcome&)> pin = setup.order.pin->id ? pins_.apply(setup, report.covered) : nullptr;
   if (const Result<> readable = check_versions(setup.job, *setup.program, setup.shards); !readable) {
     report.partial = std::unexpected(readable.error());
     return reply(accepted.coordinator, std::move(report));
   }
-  auto on_outcome = [this, deadline, coordinator = accepted.coordinator, report = std::move(report),
-                     arrived = accepted.arrived, fenced, wants_receipt = setup.job.wants_receipt, pin = std::move(pin),
-                     job =
-                         setup.order.targets.keys ? 0 : checksum(setup.order.job)](OrderRun::Outcome outcome) mutable {
-    report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
-    record_load(report, outcome);
-    if (pin) pin(outcome);
-    complete(report, std::move(outcome), coordinator, deadline, wants_receipt || pin, job);
-    reply(coordinator, std::move(report), deadline);
-  };
+  auto on_outcome =
+      [this, deadline, coordinator = accepted.coordinator, report = std::move(report), arrived = accepted.arrived,
+       fenced, wants_receipt = setup.job.wants_receipt, pin = std::move(pin), call = std::move(accepted.call),
+       job = setup.order.targets.keys ? 0 : checksum(setup.order.job)](OrderRun::Outcome outcome) mutable {
+        report.waits.set(env_.level, waits_of(outcome, fenced - arrived, env_.loop.now() - fenced));
+        record_load(report, outcome);
+        if (pin) pin(outcome);
+        complete(report, std::move(outcome), coordinator, deadline, wants_receipt || pin, job, call);
+        reply(coordinator, std::move(report), deadline);
+      };
   composites_.run(std::move(setup), std::move(on_outcome));
 }
 
@@ -216,7 +227,7 @@ void ShardHost::record_load(const Report& report, const OrderRun::Outcome& outco
 }
 
 void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline,
-                         bool wants_details, std::uint64_t job) {
+                         bool wants_details, std::uint64_t job, const std::shared_ptr<MemoryAccount::Holder>& call) {
   if (outcome.details.size() != report.covered.size()) {
     report.partial = broken_assertion("a host ran as many partitions as it reports");
     return;
@@ -240,26 +251,45 @@ void ShardHost::complete(Report& report, OrderRun::Outcome outcome, NodeId coord
   report.partial = [&]() -> Result<Bytes> {
     Disclosure disclosure = TH_TRY(std::move(outcome.disclosure));
     if (disclosure.kept) {
-      const bool is_large = disclosure.kept->size_bytes() > env_.limits.kept_tally_bytes / kLargeTalliesInAStore;
+      const MemoryAccount::Scope scope(call);
+      const bool is_large = KeptStore::is_large(env_.limits, disclosure.kept->size_bytes());
       report.kept = TH_TRY(kept_.keep(std::move(disclosure.kept),
                                       is_large ? origin_of(report, job) : KeptStore::Origin(), coordinator, deadline));
     }
     return std::move(disclosure.reply);
   }();
+  if (!report.partial && report.partial.error().reason == kOutgrown)
+    report.partial.error() = explain_outgrown(std::move(report.partial).error(), report);
+}
+
+// The call may keep tallies here for any partition that this node leads.
+Error ShardHost::explain_outgrown(Error error, const Report& report) const {
+  const Catalog& catalog = *cluster_.catalog();
+  bool leads_more = stands_in(report);
+  for (PartitionId partition; partition.value < catalog.partitions && !leads_more; partition = partition.next()) {
+    const GroupId group = group_of(partition);
+    leads_more = !catalog.prefers(group, env_.self) && replicas_.hint(group).leader == env_.self;
+  }
+  if (!leads_more) return {Code::budget, "memory", std::move(error.detail)};
+  return {Code::unavailable, kNoMemory, fmt::format("while node {} stands in for others, {}", env_.self, error.detail)};
 }
 
 // A failure elsewhere must not put a call over a limit for good.
-KeptStore::Origin ShardHost::origin_of(const Report& report, std::uint64_t job) const {
+bool ShardHost::stands_in(const Report& report) const {
   const Catalog& catalog = *cluster_.catalog();
   const auto is_away = [](const NodeInfo& node) {
     return node.profile.role == NodeRole::data && node.state != NodeState::active && node.state != NodeState::removed;
   };
-  if (job == 0 || std::ranges::any_of(catalog.nodes | std::views::values, is_away)) return {};
+  const auto is_own = [&](const Covered& one) { return catalog.prefers(group_of(one.partition), env_.self); };
+  return std::ranges::any_of(catalog.nodes | std::views::values, is_away) ||
+         !std::ranges::all_of(report.covered, is_own);
+}
+
+KeptStore::Origin ShardHost::origin_of(const Report& report, std::uint64_t job) const {
+  if (job == 0 || stands_in(report)) return {};
   KeptStore::Origin origin{job};
-  for (const Covered& one : report.covered) {
-    if (catalog.prefers(group_of(one.partition), env_.self)) origin.partitions.push_back(one.partition);
-  }
-  return origin.partitions.size() == report.covered.size() ? origin : KeptStore::Origin();
+  for (const Covered& one : report.covered) origin.partitions.push_back(one.partition);
+  return origin;
 }
 
 void ShardHost::reply(NodeId coordinator, Report report, Instant deadline) {

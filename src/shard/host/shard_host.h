@@ -51,6 +51,7 @@ class ShardHost {
     Order order;
     Job job;
     std::shared_ptr<const FencedWave> wave;
+    std::shared_ptr<MemoryAccount::Holder> call;
   };
 
   void on_wave(NodeId from, Wave wave);
@@ -59,7 +60,9 @@ class ShardHost {
   void run(Accepted accepted, std::shared_ptr<const Program> program);
   void record_load(const Report& report, const OrderRun::Outcome& outcome);
   void complete(Report& report, OrderRun::Outcome outcome, NodeId coordinator, Instant deadline, bool wants_details,
-                std::uint64_t job);
+                std::uint64_t job, const std::shared_ptr<MemoryAccount::Holder>& call);
+  Error explain_outgrown(Error error, const Report& report) const;
+  bool stands_in(const Report& report) const;
   KeptStore::Origin origin_of(const Report& report, std::uint64_t job) const;
   void reply(NodeId coordinator, Report report, Instant deadline = Instant::max());
 

@@ -1,50 +1,55 @@
 #include "shard/host/window_room.h"
 
+#include <algorithm>
+
 namespace th {
-namespace {
 
-constexpr std::uint64_t kUnleasedBytes = 1_MiB;
-// Work gets about half of the memory, and a scan takes up to four times what it yields.
-constexpr std::uint64_t kCrowdingFromOneIn = 10;
+WindowRoom::WindowRoom(Turns& turns, Instant deadline, std::shared_ptr<MemoryAccount::Holder> call,
+                       MemoryAccount& account)
+    : turns_(turns),
+      account_(account),
+      deadline_(deadline),
+      call_(call.get()),
+      holder_(std::make_shared<MemoryAccount::Holder>(std::move(call))),
+      lease_(account) {}
 
-}  // namespace
+void WindowRoom::hold(std::uint64_t size_bytes) {
+  const MemoryAccount::Scope scope(holder_);
+  lease_.count(held_bytes_ = size_bytes);
+}
 
-Result<> WindowRoom::reserve(std::uint64_t held_bytes, std::size_t finished, std::size_t all) {
-  held_bytes_ = held_bytes;
-  if (finished > 0) expected_bytes_ = held_bytes * all / finished;
-  if (expected_bytes_ <= kUnleasedBytes) return {};
-  // One part is for the windows and one for their join. The third stays free for the scans, which lease their own.
-  Result<> room = lease_.adopt(3 * expected_bytes_);
-  lease_.shrink_to(2 * expected_bytes_);
-  held_.reset();
-  // The estimate may be too high, so an order that has no other to wait for needs only what it holds.
-  if (!room && holders_.use_count() == 1) {
-    lease_.shrink_to(held_bytes);
-    room = lease_.adopt(held_bytes);
-    // To drop them would only bring it here again. What it cannot lease shrinks the account's share instead.
-    if (!room && room.error().reason == kNoMemory) room = {};
-  } else if (!room) {
-    room = fail(Code::unavailable, kNoMemory, "the windows of other calls hold the node's memory");
+Result<> WindowRoom::reserve(std::size_t finished, std::size_t all) {
+  if (finished > 0) expected_bytes_ = held_bytes_ * all / finished;
+  if (expected_bytes_ <= MemoryAccount::kUnleasedBytes && wanted_bytes_ == 0) return {};
+  const bool was_refused = wanted_bytes_ > 0 && finished == 0;
+  std::uint64_t taken_bytes = 0;
+  for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
+    if (turn != turn_ && (!turn->waits || (was_refused && turn->deadline < deadline_))) taken_bytes += turn->size_bytes;
   }
-  room ? void(held_ = holders_) : release();
+  // One part is for the windows and one for their join. The third stays free for the scans.
+  const std::uint64_t size_bytes = std::max(2 * expected_bytes_, wanted_bytes_);
+  Result<> room = was_refused ? account_.check_room(*holder_, wanted_bytes_) : Result<>();
+  // The estimate may be too high, so an order that has no other to wait for goes on.
+  if (room && taken_bytes > 0 && taken_bytes + std::max(3 * expected_bytes_, size_bytes) > account_.work_bytes())
+    room = fail(Code::unavailable, kNoMemory, "the windows of other calls hold the node's memory");
+  take_turn(room || wanted_bytes_ > 0 ? size_bytes : 0, /*waits=*/!room);
   return room;
 }
 
-bool WindowRoom::may_crowd_out_scan() const { return held_bytes_ > account_.bound_bytes() / kCrowdingFromOneIn; }
+void WindowRoom::take_turn(std::uint64_t size_bytes, bool waits) {
+  if (!turn_) turn_ = turns_.emplace(turns_.end());
+  **turn_ = {call_, deadline_, size_bytes, waits};
+}
 
-Error WindowRoom::explain(Error refusal) {
-  if (refusal.reason != kNoMemory || !may_crowd_out_scan()) return refusal;
-  lease_.shrink_to(0);
-  if (account_.leased_bytes() > MemoryAccount::kSmallBytes) return refusal;
-  return {Code::budget, "memory",
-          fmt::format("a node with {} MiB of memory has no room to scan a window beside the {} MiB of the earlier ones",
-                      account_.bound_bytes() / 1_MiB, held_bytes_ / 1_MiB)};
+bool WindowRoom::must_give_way() const {
+  return holder_->held_bytes() > MemoryAccount::kSmallBytes && std::ranges::any_of(turns_, [this](const Turn& turn) {
+           return turn.waits && turn.size_bytes > 0 && turn.call != call_ && turn.deadline < deadline_;
+         });
 }
 
 void WindowRoom::release() {
-  held_bytes_ = 0;
-  lease_.shrink_to(0);
-  held_.reset();
+  hold(0);
+  if (turn_) turns_.erase(*std::exchange(turn_, std::nullopt));
 }
 
 }  // namespace th

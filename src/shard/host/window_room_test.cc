@@ -5,32 +5,75 @@
 namespace th {
 namespace {
 
-TEST(WindowRoom, ALoneOrderIsRefusedOnlyForGood) {
-  MemoryAccount account;
-  account.set_bound(512_MiB, [] {});
-  account.review([] { return 200_MiB; });
-  const WindowRoom::Holders holders = std::make_shared<std::monostate>();
-  WindowRoom room(holders, account);
-  EXPECT_TRUE(room.reserve(200_MiB, 8, 12).has_value());
-  const Result<> beyond = room.reserve(300_MiB, 12, 12);
-  ASSERT_FALSE(beyond.has_value());
-  EXPECT_TRUE(beyond.error().code == Code::budget);
+class Windows : public testing::Test {
+ protected:
+  Windows() {
+    account_.set_bound(512_MiB, [] {});
+  }
+
+  // As a scan of the order would.
+  Result<> scan(const WindowRoom& room, std::uint64_t size_bytes) {
+    const auto holder = std::make_shared<MemoryAccount::Holder>(room.holder());
+    const MemoryAccount::Scope scope(holder);
+    return MemoryAccount::Lease(account_).grow_to(size_bytes);
+  }
+
+  MemoryAccount account_;
+  WindowRoom::Turns turns_;
+  WindowRoom room_{turns_, Instant(10s), nullptr, account_};
+};
+
+TEST_F(Windows, ALoneOrderKeepsItsWindowsHoweverLittleRoomIsLeft) {
+  account_.review([] { return 200_MiB; });
+  room_.hold(200_MiB);
+  EXPECT_TRUE(room_.reserve(8, 12).has_value());
+  EXPECT_EQ(account_.leased_bytes(), 200_MiB);
 }
 
-TEST(WindowRoom, AScanThatWaitsOnlyForItsOwnWindowsIsRefusedForGood) {
-  MemoryAccount account;
-  account.set_bound(512_MiB, [] {});
-  const WindowRoom::Holders holders = std::make_shared<std::monostate>();
-  const auto is_final = [&](std::uint64_t held_bytes) {
-    WindowRoom room(holders, account);
-    EXPECT_TRUE(room.reserve(held_bytes, 8, 12).has_value());
-    return !room.explain({Code::unavailable, kNoMemory}).retryable();
-  };
-  EXPECT_TRUE(is_final(200_MiB));
-  EXPECT_FALSE(is_final(10_MiB));
-  MemoryAccount::Lease other_work(account);
-  ASSERT_TRUE(other_work.grow_to(20_MiB).has_value());
-  EXPECT_FALSE(is_final(200_MiB));
+TEST_F(Windows, AScanDoesNotWaitForWhatItsOrderHasReserved) {
+  room_.hold(20_MiB);
+  ASSERT_TRUE(room_.reserve(3, 12).has_value());
+  account_.review([] { return 170_MiB; });
+  EXPECT_TRUE(scan(room_, 60_MiB).has_value());
+}
+
+TEST_F(Windows, AScanIsRefusedForGoodOnlyForItsOwnWindows) {
+  room_.hold(200_MiB);
+  EXPECT_TRUE(scan(room_, 150_MiB).has_value());
+  EXPECT_FALSE(scan(room_, 160_MiB).error().retryable());
+  MemoryAccount::Lease other_work(account_);
+  ASSERT_TRUE(other_work.grow_to(40_MiB).has_value());
+  EXPECT_TRUE(scan(room_, 150_MiB).error().retryable());
+  EXPECT_FALSE(scan(room_, 160_MiB).error().retryable());
+}
+
+TEST_F(Windows, OrdersTakeTurnsByWhatTheyWillNeed) {
+  WindowRoom second(turns_, Instant(11s), nullptr, account_);
+  room_.hold(10_MiB);
+  second.hold(10_MiB);
+  ASSERT_TRUE(room_.reserve(1, 8).has_value());
+  EXPECT_FALSE(second.reserve(1, 8).has_value());
+  second.hold(0);
+  room_.release();
+  EXPECT_TRUE(second.reserve(0, 8).has_value());
+}
+
+TEST_F(Windows, ALaterCallGivesUpWhatAnEarlierOneWaitsFor) {
+  const auto call = std::make_shared<MemoryAccount::Holder>();
+  WindowRoom later(turns_, Instant(11s), call, account_);
+  MemoryAccount::Lease kept(account_);
+  {
+    const MemoryAccount::Scope scope(call);
+    kept.count(150_MiB);
+  }
+  EXPECT_FALSE(later.must_give_way());
+  ASSERT_TRUE(scan(room_, 200_MiB).error().retryable());
+  room_.note_refusal();
+  EXPECT_FALSE(room_.reserve(0, 2).has_value());
+  EXPECT_TRUE(later.must_give_way());
+  EXPECT_FALSE(room_.must_give_way());
+  kept.shrink_to(0);
+  EXPECT_TRUE(room_.reserve(0, 2).has_value());
 }
 
 }  // namespace

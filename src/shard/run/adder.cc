@@ -11,8 +11,6 @@ namespace {
 
 // Dropping the losers of a local top costs about as much as adding this many keys.
 constexpr std::size_t kFewLosers = 1024;
-// Up to this much goes without a lease, like a worker's other small buffers.
-constexpr std::uint64_t kUnleasedBytes = 1_MiB;
 // Each may make a cell of a sparse measure. These take about as much.
 constexpr std::size_t kMostUncheckedIndexes = 16384;
 
@@ -120,24 +118,45 @@ void Adder::thin_out(FlatTally::Latest latest) {
 Result<> Adder::check_caps() {
   unchecked_indexes_ = 0;
   Footprint least;
-  std::uint64_t size_bytes = 0;
   for (const Tally& tally : tallies_) {
-    size_bytes += tally.flat.size_bytes();
     if (tally.header.ranking == abi::Ranking::local) continue;
     const Footprint own = tally.flat.least_footprint();
     least = {least.keys + own.keys, least.bytes + own.bytes};
   }
   TH_TRY(least.check(budget_));
+  const std::uint64_t size_bytes = this->size_bytes();
   if (size_bytes > budget_.memory_bytes) {
     return fail(Code::budget, "memory", "the function's tallies need more than the cap of {} bytes of memory",
                 budget_.memory_bytes);
   }
-  return size_bytes > kUnleasedBytes ? lease_.grow_to(size_bytes) : Result<>();
+  return lease_.cover(size_bytes);
+}
+
+std::uint64_t Adder::size_bytes() const {
+  std::uint64_t total = 0;
+  for (const Tally& tally : tallies_) total += tally.flat.size_bytes();
+  return total;
+}
+
+Result<> Adder::finish_into(Partial& partial) && {
+  std::uint64_t written_bytes = 0;
+  for (Tally& tally : tallies_) {
+    tally.flat.keep_best(tally.most_keys, FlatTally::Latest::complete);
+    written_bytes += tally.flat.least_footprint().bytes;
+  }
+  MemoryAccount::Lease written;
+  TH_TRY(written.cover(std::min(written_bytes, size_bytes())));
+  Bytes bytes = finish();
+  tallies_.clear();
+  lease_.shrink_to(0);
+  written.shrink_to(0);
+  return partial.add(std::move(bytes), budget_);
 }
 
 Bytes Adder::finish() {
   Bytes bytes;
-  bytes.reserve(kUsualPartialBytes);
+  // A buffer that grows is copied, whereas room that is never written takes no memory.
+  bytes.reserve(size_bytes() > MemoryAccount::kSmallBytes ? size_bytes() : kUsualPartialBytes);
   TallyWriter out(tallies_.size(), {&bytes});
   for (Tally& tally : tallies_) {
     tally.flat.keep_best(tally.most_keys, FlatTally::Latest::complete);

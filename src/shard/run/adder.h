@@ -2,6 +2,7 @@
 
 #include "base/memory_account.h"
 #include "partial/flat_tally.h"
+#include "partial/partial.h"
 #include "sandbox/columns.h"
 
 namespace th {
@@ -36,6 +37,8 @@ class Adder final : public EmitSink {
   // Says that no key of a local top so far will come again.
   void end_partition();
   Bytes finish();
+  // Adds what finish() gives, within a lease, and frees the tallies before the merge.
+  Result<> finish_into(Partial& partial) &&;
 
  private:
   struct Tally {
@@ -50,6 +53,7 @@ class Adder final : public EmitSink {
 
   void thin_out(FlatTally::Latest latest);
   Result<> check_caps();
+  std::uint64_t size_bytes() const;
 
   const bool thins_each_batch_;
   const abi::Budget& budget_;

@@ -114,6 +114,7 @@ class OrderRun::Slice final : RowSource {
       if (!claimed_ahead_) close_shard(/*finished=*/output.has_value());
       price_closed();
       if (!output) return std::unexpected(located(std::move(output).error()));
+      if (adder_ && !shares_runs(setup_)) TH_TRY(std::move(*take_adder()).finish_into(partial));
       if (!output->empty()) TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
     if (partition_meter != nullptr) partition_meter(taken_);
@@ -135,7 +136,7 @@ class OrderRun::Slice final : RowSource {
     }
     if (!adder_) adder_ = std::make_unique<Adder>(stage, job.ranks, job.budget, setup_.counted, setup_.most_keys);
     TH_TRY(add_stage(*setup_.program, job, *this, allowance, *adder_, sums_.get()));
-    return shares_runs(setup_) ? Bytes() : take_adder()->finish();
+    return Bytes();
   }
 
   bool claim() {
@@ -327,6 +328,7 @@ void OrderRun::wait_for_deadline() {
 
 void OrderRun::run_slice() {
   if (should_give_way()) return wait_for_deadline();
+  const MemoryAccount::Scope scope(holder_);
   Scheduler::Place place = Scheduler::Place::front;
   if (shards_left() > 0) {
     const std::uint64_t reads_before = rows::Block::reads_by_this_thread();
@@ -364,14 +366,18 @@ Result<Disclosure> OrderRun::conclude() {
   TH_ENSURE(shards_run_ == setup_.shards.size(), "the function took each partition of an order once");
   const Job& job = setup_.job;
   Partial all = std::move(partial_);
-  for (; !adders_.empty(); adders_.pop_back()) TH_TRY(all.add(adders_.back()->finish(), job.budget));
+  for (; !adders_.empty(); adders_.pop_back()) TH_TRY(std::move(*adders_.back()).finish_into(all));
   return std::move(all).disclose(setup_.order.sources, job.budget, job.forecast);
 }
 
 bool OrderRun::start_again() {
   if (!error_) return false;
   adders_.clear();
-  if (shares_runs(setup_) && setup_.shards.size() > 1 && error_->code == Code::budget && error_->reason == "memory") {
+  partial_ = Partial();
+  const bool is_too_large = error_->code == Code::budget && (error_->reason == "memory" || error_->reason == kOutgrown);
+  if (error_->reason == kOutgrown && setup_.shards.size() > 1 && setup_.memory_pause == 0us) {
+    setup_.memory_pause = Scheduler::kLongTask;
+  } else if (shares_runs(setup_) && setup_.shards.size() > 1 && is_too_large) {
     TH_PROBE("order_started_again_plainly");
     setup_.plain = true;
   } else if (!deserves_more(*error_)) {
@@ -399,6 +405,10 @@ bool OrderRun::start_again() {
 }
 
 void OrderRun::finish() {
+  const Instant start = env_.loop.now();
+  Result<Disclosure> disclosure = conclude();
+  if (!disclosure && (disclosure.error().reason == kNoMemory || disclosure.error().reason == kOutgrown))
+    error_ = disclosure.error();
   // Work that came to nothing is load too.
   if (error_) {
     setup_.spent_us.resize(details_.size());
@@ -406,9 +416,8 @@ void OrderRun::finish() {
       details_[at].run_us = setup_.spent_us[at] += details_[at].run_us;
   }
   if (start_again()) return;
-  const Instant start = env_.loop.now();
-  Outcome outcome{conclude(), std::move(details_), worked_ + (env_.loop.now() - start),
-                  cold_,      setup_.dear,         setup_.warms};
+  Outcome outcome{std::move(disclosure), std::move(details_), worked_ + (env_.loop.now() - start), cold_,
+                  setup_.dear,           setup_.warms};
   outcome.reused =
       std::ranges::any_of(outcome.details, [](const CoveredDetail& detail) { return detail.read_rows < detail.rows; });
   env_.loop.post([done = std::move(done_), outcome = std::move(outcome)]() mutable { done(std::move(outcome)); });

@@ -18,6 +18,7 @@ namespace th {
 //
 // An order with a partition that takes long runs in Scheduler::Place::dear, and starts again there if that shows only
 // on the way. One that finds no memory starts again on a single worker, after ever longer pauses, until its deadline.
+// One that outgrows the node is refused only once it has done so on a single worker, and plainly.
 // One that passes `cpu_ms` while it reads cold blocks, as on a new leader, starts again and reads them beforehand.
 // One that passes `memory_bytes` where an instance may have taken several partitions starts again plainly.
 // An order that has waited too long to be likely to finish gives way to those behind it.
@@ -49,9 +50,10 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     bool counted = false;                                // Its partial is one for a RunningPartial.
     bool may_run_on = false;  // A running tally would suit it. Sums then pass it on if they are large, and say so:
     bool has_large_sums = false;
-    bool defers_demand = false;           // If its sums are not on the menu, that is not counted yet.
-    std::size_t most_keys = SIZE_MAX;     // See Adder.
-    std::vector<std::uint64_t> spent_us;  // By shard, in earlier starts.
+    bool defers_demand = false;                     // If its sums are not on the menu, that is not counted yet.
+    std::size_t most_keys = SIZE_MAX;               // See Adder.
+    std::vector<std::uint64_t> spent_us;            // By shard, in earlier starts.
+    std::shared_ptr<MemoryAccount::Holder> holder;  // Of what its call keeps here meanwhile. May be null.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
     Scheduler::Turn turn() const { return {order, deadline}; }
@@ -95,6 +97,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   Setup setup_;
   Fn<void(Outcome)> done_;
   const Instant queued_;
+  const std::shared_ptr<MemoryAccount::Holder> holder_ = std::make_shared<MemoryAccount::Holder>(setup_.holder);
 
   std::atomic<std::size_t> next_shard_ = 0;
   std::atomic<std::size_t> shards_run_ = 0;

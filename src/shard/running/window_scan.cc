@@ -57,6 +57,7 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
   }
 
   void take_turn(Adder& adder) {
+    const MemoryAccount::Scope scope(holder_);
     if (Result<> read = read_some(adder); !read) {
       next_ = pieces_.size();
       const std::lock_guard lock(mutex_);
@@ -92,7 +93,7 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
   Result<Disclosure> conclude() {
     TH_TRY(sound_);
     Partial all;
-    for (; !adders_.empty(); adders_.pop_back()) TH_TRY(all.add(adders_.back().finish(), setup_.job.budget));
+    for (; !adders_.empty(); adders_.pop_back()) TH_TRY(std::move(adders_.back()).finish_into(all));
     return std::move(all).disclose(kUndisclosed, setup_.job.budget);
   }
 
@@ -113,6 +114,7 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
   const Window window_;
   const std::shared_ptr<const timeline::Moment> moment_;
   Fn<void(OrderRun::Outcome)> done_;
+  const std::shared_ptr<MemoryAccount::Holder> holder_ = std::make_shared<MemoryAccount::Holder>(setup_.holder);
   std::vector<Piece> pieces_;
   bool dear_ = false;
   std::deque<Adder> adders_;  // By worker.
