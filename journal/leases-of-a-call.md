@@ -18,6 +18,7 @@ Steps that run side by side are not in each other's chain, since one can wait fo
 
 Orders reserve what they expect to need among themselves, in `WindowRoom`, and not in the account. An empty reservation passed for resident memory there, and its own order could not use it.
 A call with several orders on a host can hold one's tallies while another waits. It gives up if a call with an earlier deadline waits too.
+New orders do not pass a refused one with an earlier deadline. At first only refused orders heeded that, and four calls that were retried at once starved each other.
 
 ## Options that were not taken
 
@@ -29,6 +30,10 @@ All by reasoning, and none was measured.
 | Keep the windows while waiting for the join | Two orders can wait for each other |
 | Give each of a plan's orders its share of `memory_bytes` | It refuses calls that a large node has room for |
 | Lease every running tally for each call that uses it | The hundreds of calls that share one would be refused |
+
+## A wrong guess
+
+We expected the joins to be all. With them leased, a lone call still went from 408 to 783 MiB within milliseconds: its shuffle, whose slices all ran at once.
 
 ## What is left
 

@@ -358,8 +358,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
     if (refusal.disclosure.error().reason != kNoMemory || part_.is_withdrawn() || room_.must_give_way() ||
         loop_.now() + Scheduler::kLongTask >= part_.deadline)
       return conclude(std::move(refusal));
-    // Those who wait for its partial may hold the memory that it lacks.
-    if (room_.holder()->wanted_bytes() > 0) stop_making();
+    stop_making();  // Those who wait for its partial may be the ones that it waits for.
     loop_.start_timer(Scheduler::kLongTask, [self = shared_from_this()] { self->go_on_within_room(); });
   }
 

@@ -24,7 +24,7 @@ Result<> WindowRoom::reserve(std::size_t finished, std::size_t all) {
   const bool was_refused = wanted_bytes_ > 0 && finished == 0;
   std::uint64_t taken_bytes = 0;
   for (auto turn = turns_.begin(); turn != turns_.end(); ++turn) {
-    if (turn != turn_ && (!turn->waits || (was_refused && turn->deadline < deadline_))) taken_bytes += turn->size_bytes;
+    if (turn != turn_ && (!turn->waits || turn->deadline < deadline_)) taken_bytes += turn->size_bytes;
   }
   // One part is for the windows and one for their join. The third stays free for the scans.
   const std::uint64_t size_bytes = std::max(2 * expected_bytes_, wanted_bytes_);
@@ -32,7 +32,8 @@ Result<> WindowRoom::reserve(std::size_t finished, std::size_t all) {
   // The estimate may be too high, so an order that has no other to wait for goes on.
   if (room && taken_bytes > 0 && taken_bytes + std::max(3 * expected_bytes_, size_bytes) > account_.work_bytes())
     room = fail(Code::unavailable, kNoMemory, "the windows of other calls hold the node's memory");
-  take_turn(room || wanted_bytes_ > 0 ? size_bytes : 0, /*waits=*/!room);
+  const std::uint64_t with_its_call = size_bytes + holder_->held_bytes() - std::min(held_bytes_, holder_->held_bytes());
+  take_turn(room || wanted_bytes_ > 0 ? with_its_call : 0, /*waits=*/!room);
   return room;
 }
 

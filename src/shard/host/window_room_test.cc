@@ -58,6 +58,20 @@ TEST_F(Windows, OrdersTakeTurnsByWhatTheyWillNeed) {
   EXPECT_TRUE(second.reserve(0, 8).has_value());
 }
 
+TEST_F(Windows, NewOrdersDoNotPassAnEarlierOneThatWasRefused) {
+  MemoryAccount::Lease other_work(account_);
+  other_work.count(100_MiB);
+  ASSERT_TRUE(scan(room_, 250_MiB).error().retryable());
+  room_.note_refusal();
+  ASSERT_FALSE(room_.reserve(0, 2).has_value());
+  for (const Duration deadline : {9s, 11s}) {
+    WindowRoom other(turns_, Instant(deadline), nullptr, account_);
+    other.hold(2_MiB);
+    EXPECT_EQ(other.reserve(1, 8).has_value(), deadline < 10s);
+    other.release();
+  }
+}
+
 TEST_F(Windows, ALaterCallGivesUpWhatAnEarlierOneWaitsFor) {
   const auto call = std::make_shared<MemoryAccount::Holder>();
   WindowRoom later(turns_, Instant(11s), call, account_);
