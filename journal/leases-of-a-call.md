@@ -20,6 +20,15 @@ Orders reserve what they expect to need among themselves, in `WindowRoom`, and n
 A call with several orders on a host can hold one's tallies while another waits. It gives up if a call with an earlier deadline waits too.
 New orders do not pass a refused one with an earlier deadline. At first only refused orders heeded that, and four calls that were retried at once starved each other.
 
+One call over twelve windows of keys of 100 bytes, on a node of 512 MiB, in one run each. The limit of 11/16 lies about where the node used to pass its memory.
+
+| Keys | Before, and its peak in MiB | After |
+|---|---|---|
+| 600,000 | `200`, 462 | `200`, 420 |
+| 680,000 | `200`, 489 | `200`, 411 |
+| 730,000 | `200`, 519 | `422` |
+| 800,000 | `200`, 538 | `422` |
+
 ## Options that were not taken
 
 All by reasoning, and none was measured.

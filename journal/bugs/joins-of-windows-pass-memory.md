@@ -12,4 +12,4 @@
 
 **Test:** `test_joins_of_windows_take_turns_or_are_refused_for_good`, `test_nodes_stay_within_memory_with_three_times_the_keys` and the `Windows` tests.
 
-**Cost:** A call that needs over 11/16 of `memory` on one host gets `422`, where it used to be answered beyond `memory`. An order whose join is refused scans again.
+**Cost:** A call that needs over 11/16 of `memory` on one host gets `422`, where it used to be answered beyond `memory`. An order whose join is refused scans again, and of several very large calls at once some get `503`.
