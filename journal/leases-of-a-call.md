@@ -43,6 +43,7 @@ All by reasoning, and none was measured.
 ## A wrong guess
 
 We expected the joins to be all. With them leased, a lone call still went from 408 to 783 MiB within milliseconds: its shuffle, whose slices all ran at once.
+And the cache of running tallies was not enrolled in the account. Its 160 MiB passed for other memory, so after one answer a like call got `503` on an idle node. It now shrinks like the other caches.
 
 ## What is left
 

@@ -89,6 +89,9 @@ struct Node::Parts {
   sums::MenuCopy menus{env, bus, replicas, cluster, demand};
   sums::Succession succession{env, artifacts, menus, sums_keeper};
   ShardHost shard_host{env, bus, replicas, artifacts, cluster};
+  timeline::Cache& kept_partials = shard_host.runner().timelines().cache();
+  MemoryAccount::Cache kept_partials_account{[this] { return kept_partials.size_bytes(); },
+                                             [this](std::uint64_t size_bytes) { kept_partials.shrink_to(size_bytes); }};
   sums::Keeper sums_keeper{{env, replicas, cluster, artifacts, shard_host.scheduler(),
                             shard_host.runner().sums().shelf(), demand, menus, store->sums_ahead}};
   sums::TopAuditor auditor{env,

@@ -60,6 +60,12 @@ void Cache::tidy(absl::FunctionRef<bool(std::uint64_t)> has_ended) {
   }
 }
 
+void Cache::shrink_to(std::uint64_t size_bytes) {
+  std::vector<Entries::node_type> freed;
+  const std::lock_guard lock(mutex_);
+  while (size_bytes_ > size_bytes) freed.push_back(evict());
+}
+
 std::uint64_t Cache::size_bytes() const {
   const std::lock_guard lock(mutex_);
   return size_bytes_;

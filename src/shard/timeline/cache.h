@@ -38,6 +38,8 @@ class Cache {
   // Drops what has been idle for its life, and what is of a timeline that has ended.
   void tidy(absl::FunctionRef<bool(std::uint64_t timeline)> has_ended);
   std::uint64_t size_bytes() const;
+  // For work that needs the memory.
+  void shrink_to(std::uint64_t size_bytes);
 
  private:
   using Entries = std::map<Key, Entry>;
