@@ -361,6 +361,11 @@ void Ingest::claim(const JobPtr& job) {
     if (job->refusal && !*first) return finish(job, std::unexpected(*job->refusal));
     if (read_as_noted(job, *first)) return;
     const TableId generation = *first ? *(*first)->generation : TableId();
+    if (*first && !generation && (*first)->table != job->table().id && job->proposals->size() > 1 && !job->refusal) {
+      return confirm_shares(cluster_, job->write, job->table().id, **first, job->deadline, [this, job](Result<> sound) {
+        sound ? commit(job) : finish_if_current(job, std::unexpected(std::move(sound).error()));
+      });
+    }
     if (!generation || generation == job->table().id) return job->write.may_have_moved() ? recall(job) : commit(job);
     // The swap has undone the shares that were stored, and the write was never acknowledged.
     unless_stored(job, [this, job, generation] {
