@@ -140,6 +140,12 @@ std::uint64_t mark_of_tables(const std::vector<std::string>& tables, Find find) 
 
 const Column& key_column(const Schema& schema) { return *schema.find(schema.partition_by); }
 
+// Whether a partition key stays in its partition. A narrower integer has another id, but the same value.
+bool places_alike(const Column& old, const Column& heir) {
+  const bool is_narrower = old.type == ColumnType::int64 && heir.type == ColumnType::int32 && old.name == heir.name;
+  return old.id == heir.id || is_narrower;
+}
+
 // The hashed_key() of `now` in the columns of a new schema, if its deleted versions mean the same under that.
 std::optional<std::vector<Heritage::KeyPart>> inherited_key(const Schema& now, const Schema& next) {
   if (!now.version_by || next.version_by != now.version_by || next.primary_key.size() != now.primary_key.size())
@@ -291,7 +297,7 @@ Schema schema_of_stage(const TableInfo& table, const Schema& wanted, Level level
   take_roles(next, wanted);
   next.first_version.set(kColumnsLevel, table.version + 1);
   Heritage heritage{.era = new_era, .last_id = last_id(now)};
-  if (auto key = inherited_key(now, next); key && next.partition_by == now.partition_by) {
+  if (auto key = inherited_key(now, next); key && places_alike(key_column(now), key_column(next))) {
     heritage.era = now.heritage->era;
     heritage.key = *std::move(key);
   }

@@ -276,6 +276,14 @@ Result<> run(Catalog& catalog, const SkipIds& skip) {
   return {};
 }
 
+// The partitions that remember a retention may have missed a longer one too.
+void hold_recalled_expiry(Catalog& catalog, const std::string& name, const Schema& recalled) {
+  if (catalog.level < kPinningLevel || recalled.retention_s == 0 || contains(*catalog.held_tables, name)) return;
+  std::vector<std::string> held = *catalog.held_tables;
+  held.push_back(name);
+  catalog.held_tables.set(catalog.level, std::move(held));
+}
+
 Result<> run(Catalog& catalog, const RecallTable& recall) {
   const auto named = std::ranges::find(catalog.tables, recall.table, [](const auto& one) { return one.second.id; });
   if (named == catalog.tables.end()) return {};
@@ -285,6 +293,7 @@ Result<> run(Catalog& catalog, const RecallTable& recall) {
   table.version = recall.version;
   table.schema = recall.schema;
   catalog.table_jobs[named->first] = {std::move(table)};
+  hold_recalled_expiry(catalog, named->first, recall.schema);
   drop_outdated_stages(catalog);
   ++catalog.version;
   return {};
@@ -296,6 +305,7 @@ Result<> run(Catalog& catalog, const RecallSwap& recall) {
   const auto& [id, version, schema] = recall.successor;
   TH_TRY(validate(schema));
   swap_again(catalog, named->first, id, version, schema);
+  hold_recalled_expiry(catalog, named->first, schema);
   ++catalog.version;
   return {};
 }

@@ -155,6 +155,14 @@ Result<> run(Catalog& catalog, const SwapStage& swap) {
   if (catalog.table_jobs.contains(job_of(swap.stage))) return table_busy(swap.name);
   if (live.version != stage.replaces_version || catalog.is_closed_to_sources(stage.table)) return stage_gone(swap.name);
   if (stage.table.version != live.version) {
+    // Without a heritage it could misplace deleted versions, and give a service's names to other columns.
+    if (catalog.level >= kPinningLevel && stage.table.schema.heritage.is_left_out() &&
+        (live.schema.version_by || catalog.ever_deployed)) {
+      return fail(Code::conflict, "begun_before_upgrade",
+                  "table {} cannot take a new schema that was begun before `upgrade finish`, and has not changed; run "
+                  "the replacement again",
+                  swap.name);
+    }
     TH_TRY(check_readers_mark(catalog, swap.name, swap.checked));
     note_new_schema(catalog, swap.name, live, stage.table);
   }

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/columns.h"
 #include "catalog/commands.h"
 #include "catalog/reconcile.h"
 
@@ -211,6 +212,39 @@ TEST_F(Staging, ASwapIsRecalledOnlyWhileTheReplacedTableIsListed) {
   const Bytes before = encode(catalog_.tables);
   ASSERT_TRUE(apply_command(catalog_, recall));
   EXPECT_EQ(encode(catalog_.tables), before);
+}
+
+TEST_F(Staging, ARecalledRetentionIsHeldUntilItIsConfirmed) {
+  catalog_.level = kPinningLevel;
+  const TableId stage = begin();
+  for (const CatalogCommand& recall : std::vector<CatalogCommand>{RecallSwap{first_, {stage, 3, schema_of(60)}},
+                                                                  RecallTable{stage, 5, schema_of(90)}}) {
+    ASSERT_TRUE(apply_command(catalog_, recall));
+    finish_jobs();
+    EXPECT_EQ(*catalog_.held_tables, std::vector<std::string>{"t"});
+    EXPECT_EQ(ask(DefineTable{"t", table().schema}), "");
+    EXPECT_TRUE(catalog_.held_tables->empty());
+  }
+}
+
+TEST_F(Staging, ANewSchemaThatWasBegunBeforeTheFinishIsNotSwappedInOverDeletedVersions) {
+  Schema schema = schema_of();
+  schema.columns.push_back({.id = ColumnId(3), .name = "v", .nullable = true});
+  schema.version_by = ColumnId(3);
+  ASSERT_EQ(ask(DefineTable{"t", schema}), "");
+  finish_jobs();
+  schema.columns[0].type = ColumnType::string;
+  const auto begin_and_swap_at_level_4 = [&] {
+    BeginStage begun = beginning();
+    begun.schema.set(catalog_.level, schema);
+    EXPECT_EQ(ask(begun), "");
+    finish_jobs();
+    catalog_.level = kPinningLevel;
+    return ask(SwapStage{"t", catalog_.stage_of("t")->table.id, readers_mark(catalog_, "t")});
+  };
+  EXPECT_EQ(begin_and_swap_at_level_4(), "begun_before_upgrade");
+  ASSERT_EQ(table().id, first_);
+  EXPECT_EQ(begin_and_swap_at_level_4(), "");
 }
 
 TEST_F(Staging, APurgeDisownsOnlyWhatIsNotListed) {

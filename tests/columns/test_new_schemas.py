@@ -65,7 +65,7 @@ class Lines:
 
 def test_deleted_versions_outlast_other_orders_and_scales(cluster: Cluster, tmp_path: Path) -> None:
     lines = Lines(cluster, tmp_path)
-    for columns in ("k n:decimal(12,2) v", "n:decimal(12,3) v k", "v k n:int32", "n k v"):
+    for columns in ("k n:decimal(12,2) v", "n:decimal(12,3) v k", "v k n:int32", "v k:int32 n", "n k v"):
         done = lines.replace(columns)
         assert (done.returncode, "forgets" in done.stderr) == (0, False), done.stderr
         assert cluster.insert(lines.name, lines.late)["stale"] == 80
