@@ -1,6 +1,7 @@
 #include "cluster/proposal_host.h"
 
 #include "base/check.h"
+#include "partition/deletion_room.h"
 
 namespace th::cluster {
 
@@ -18,10 +19,10 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
     const std::int64_t deadline_us = message.run == run_ ? entry.deadline_us : INT64_MIN;
     Arrival arrival{from, entry.id, entry.group, Bytes(entry.command), entry.from_reserve, deadline_us, ride};
     if (ride == 0us) {
-      propose(std::move(arrival));
+      weigh(std::move(arrival));
     } else {
       context_.replicas.at_next_heartbeat(
-          [this, arrival = std::move(arrival)]() mutable { propose(std::move(arrival)); });
+          [this, arrival = std::move(arrival)]() mutable { weigh(std::move(arrival)); });
     }
   }
   for (const std::uint64_t id : message.overdue) {
@@ -29,6 +30,17 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
     TH_PROBE("proposer.lost_message");
     conclude(from, {id, fail(Code::unavailable, "lost", "the proposal or its outcome was lost")});
   }
+}
+
+void ProposalHost::weigh(Arrival arrival) {
+  std::optional<DeletionRoom> room = DeletionRoom::needed_by(arrival.command, context_.replicas, arrival.group);
+  if (!room) return propose(std::move(arrival));
+  offload(
+      context_.env, Pool::request, [&env = context_.env, room = *std::move(room)] { return room.check(env); },
+      [this, arrival = std::move(arrival)](const Result<>& fits) mutable {
+        if (fits) return propose(std::move(arrival));
+        conclude(arrival.from, {arrival.id, std::unexpected(fits.error()), context_.replicas.hint(arrival.group)});
+      });
 }
 
 void ProposalHost::propose(Arrival arrival) {

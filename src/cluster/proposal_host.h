@@ -25,6 +25,7 @@ class ProposalHost {
   };
 
   void on_propose(Way from, const Propose& message);
+  void weigh(Arrival arrival);
   void propose(Arrival arrival);
   void conclude(Way to, Proposed::Entry entry, Duration ride = {});
   Proposed& answers_to(Way to, Duration ride = {});
