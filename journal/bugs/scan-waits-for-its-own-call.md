@@ -12,4 +12,7 @@
 
 **Test:** `Windows.AScanDoesNotWaitForWhatItsOrderHasReserved` and `Windows.AScanIsRefusedForGoodOnlyForItsOwnWindows`.
 
+With the fix, `test_a_lone_call_with_many_windows_does_not_wait_for_itself` passed 24 runs of 24, three at a time on four cores. With five at a time beside six busy nodes, runs took about 165 s instead of 13, and one of five got `504 slow_partitions`.
+That looks like expensive work starving at its low priority, which is not mended.
+
 **Cost:** One small allocation for each order, and one for each scan.
