@@ -14,6 +14,8 @@ namespace th {
 namespace {
 
 constexpr Duration kWatchInterval = 10ms;  // A tenth of the shortest silence that is acted on.
+constexpr unsigned kMostQuickMoves = 2;    // Of a call without a key. Further ones wait for the watch.
+constexpr Duration kBreakCounts = 5s;      // Longer than a leader lasts without a majority.
 constexpr Duration kCancelPoll = 100ms;
 // The coordinator stops this much earlier, so that its refusal, which names the cause, is the one that arrives.
 constexpr Duration kReturnTrip = 5ms;
@@ -52,6 +54,11 @@ Repeats::Mark mark_of(const CallRequest& call) {
 std::uint32_t lot_of(const CallRequest& call, Loop& loop) {
   const auto minute = static_cast<std::uint64_t>(Duration(loop.wall_us()) / 1min);
   return static_cast<std::uint32_t>(call.idempotency_key ? checksum(*call.idempotency_key, minute) : loop.random());
+}
+
+// It is fixed for ever.
+GroupId group_of(const CallKey& key) {
+  return result_group((key.key[0] << 16 | key.key[1] << 8 | key.key[2]) % kResultGroups);
 }
 
 CallKey key_of(const CallRequest& call) {
@@ -176,16 +183,25 @@ std::pair<FlowId, std::string> Calls::find_route(const CallRequest& call) const 
   return {flow_of(call.principal, {}, 0), {}};
 }
 
-// A key's group is fixed for ever. Without a key any group will do, and one led here saves a hop.
-GroupId Calls::group_for(const StartCall& call) {
-  const std::optional<CallKey>& key = call.key;
-  if (key) return result_group((key->key[0] << 16 | key->key[1] << 8 | key->key[2]) % kResultGroups);
-  const auto first = static_cast<std::uint32_t>(call.forwarding.draw % kResultGroups);
-  for (std::uint32_t i = 0; i < kResultGroups; ++i) {
+// One that is led here saves a hop. A leader takes calls for a moment after it has lost its majority, so the groups of
+// nodes that have just been lost come last.
+std::optional<GroupId> Calls::free_group(const Pending& pending) {
+  const auto seems_whole = [this, since = env_.loop.now() - kBreakCounts](GroupId group) {
+    const std::vector<NodeId>& nodes = cluster_.catalog()->placement[group.value];
+    return 2 * std::ranges::count_if(nodes, [&](NodeId node) { return breaks_.has_broken(node, since); }) <
+           std::ssize(nodes);
+  };
+  const std::uint64_t draw = pending.turned_away > 0 ? env_.loop.random() : pending.forwarding->draw;
+  const auto first = static_cast<std::uint32_t>(draw % kResultGroups);
+  for (std::uint32_t i = 0; i < kResultGroups && pending.turned_away == 0; ++i) {
     const GroupId group = result_group((first + i) % kResultGroups);
-    if (router_.leader(group) == env_.self) return group;
+    if (router_.leader(group) == env_.self && seems_whole(group)) return group;
   }
-  return result_group(first);
+  for (std::uint32_t i = 0; i < kResultGroups; ++i) {
+    const std::optional<GroupId> group = live_leaders_.find(first + i);
+    if (!group || seems_whole(*group)) return group;
+  }
+  return live_leaders_.find(first);
 }
 
 void Calls::watch_soon() {
@@ -214,12 +230,19 @@ void Calls::on_decision(Number number, std::optional<Priority> priority) {
   if (start.request.idempotency_key) start.key = key_of(start.request);
   start.forwarding = {start.key ? 0 : env_.loop.random(), number};
   if (!start.key) pending.forwarding = start.forwarding;
-  pending.message.group = group_for(start);
+  pending.is_free = !start.key;
+  pending.message.group = start.key ? group_of(*start.key) : result_group(0);
   pending.state = State::forwarded;
   forward(number, pending);
 }
 
 void Calls::forward(Number number, Pending& pending) {
+  if (pending.is_free) {
+    const std::optional<GroupId> group = free_group(pending);
+    if (!group) return set_asked(pending, {});
+    pending.message.group = *group;
+    pending.is_free = false;
+  }
   const Way way = router_.way(pending.message.group);
   pending.latest_try.at = env_.loop.now();
   pending.may_linger |= pending.tries > 0;
@@ -273,6 +296,7 @@ void Calls::ask_own_coordinator(Number number, Pending& pending) {
 void Calls::on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& reply) {
   Pending& pending = pending_.at(number);
   if (reply) router_.note_answer(way);
+  if (reply) live_leaders_.note_answer(way.to);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr)
     return on_outcome(number, pending, std::move(*outcome));
   const GroupId group = pending.message.group;
@@ -280,8 +304,15 @@ void Calls::on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& repl
   if (reply) pending.trail.remove(way.to);
   const bool new_guess = router_.way(group) != pending.asked;
   set_asked(pending, {});
-  if (!new_guess) return router_.doubt(group);
-  if (pending.tries == 1) forward(number, pending);
+  if (!new_guess) router_.doubt(group);
+  // Its only try was turned away. After a later one, an earlier one may have been published.
+  if (reply && pending.forwarding && pending.tries == 1 && !pending.may_linger && !pending.assembly) {
+    pending.is_free = true;
+    pending.tries = 0;
+    if (++pending.turned_away <= kMostQuickMoves) forward(number, pending);
+  } else if (new_guess && pending.tries == 1) {
+    forward(number, pending);
+  }
 }
 
 void Calls::on_outcome(Number number, Pending& pending, CallOutcome&& outcome) {
@@ -368,6 +399,7 @@ void Calls::review_tries() {
       if (way.to && one.at > silent_since) break;
       if (way == router_.way(group)) {
         router_.doubt(group);
+        if (way.to) live_leaders_.note_silence(way.to);
         break;
       }
       again.push_back(one.number);

@@ -7,6 +7,7 @@
 #include "base/memory_account.h"
 #include "call/admission.h"
 #include "call/body_room.h"
+#include "call/live_leaders.h"
 #include "call/protocol.h"
 #include "call/repeats.h"
 #include "call/trail.h"
@@ -69,6 +70,8 @@ class Calls {
     Bus::Ticket earlier_ticket = 0;  // Of a try at the same node by another way, whose reply may be arriving.
     std::uint64_t own_ask = 0;       // Like the ticket, if it asks this node.
     unsigned tries = 0;
+    bool is_free = false;      // It has no key, and no coordinator can have started it. So any group will do.
+    unsigned turned_away = 0;  // While it was free.
     Trail trail;
     std::optional<Forwarding> forwarding;  // Of a call without a key.
     bool may_linger = false;               // A coordinator may still run it, or hold its answer, when it ends here.
@@ -83,7 +86,7 @@ class Calls {
   };
 
   std::pair<FlowId, std::string> find_route(const CallRequest& call) const;
-  GroupId group_for(const StartCall& call);
+  std::optional<GroupId> free_group(const Pending& pending);
   void tell_coordinators(const WaitingKeys& keys);
   void move_reads(GroupId group);
   void watch_soon();
@@ -115,6 +118,7 @@ class Calls {
   Coordinator& coordinator_;
   std::uint64_t own_asks_ = 0;
   Breaks breaks_;
+  LiveLeaders live_leaders_{env_, router_, breaks_};
   Admission admission_;
   Repeats repeats_;
   BodyRoom bodies_;

@@ -1,10 +1,8 @@
 """A call without a key needs no particular result group."""
 
-import pytest
 from conftest import StartCluster
 
 
-@pytest.mark.xfail(reason="its group is drawn once, among all", raises=pytest.fail.Exception, strict=True)
 def test_a_call_without_a_key_passes_over_a_lost_result_group(start_cluster: StartCluster) -> None:
     cluster = start_cluster(nodes=3, gateways=4, partitions=3)
     cluster.await_healthy()
@@ -14,5 +12,4 @@ def test_a_call_without_a_key_passes_over_a_lost_result_group(start_cluster: Sta
     for _ in range(400):
         headers = {"Tallyhost-Deadline-Ms": "3000"}
         reply = cluster.request("POST", "/v1/query", {"sql": "select 1"}, headers=headers, node=door)
-        if reply.status != 200:
-            pytest.fail(reply.json()["detail"])
+        assert reply.status == 200, reply.body
