@@ -15,4 +15,4 @@ Probably a follower rarely knows that of its last entry. The change would also b
 To replay without the fence is wrong: an entry that the node cannot tell to be committed may be an acknowledged erasure, and the result would be served after it.
 Not tried: a read that confirms the leader by a round, and then searches the unapplied entries for an erasure of that result.
 
-**Test:** `test_answered_keys_are_replayed` in `tests/disks/test_full_and_down.py`, expected to fail. It does require every key's first answer once there is room.
+**Test:** `test_answered_keys_are_replayed` in `tests/disks/test_full_and_down.py`, a strict expected failure: it ends whichever of the two sound nodes leads more result groups. It does require every key's first answer once there is room.

@@ -19,7 +19,7 @@ QUERY = ("POST", "/v1/query", {"sql": "select text, count(*) from notes group by
 KEYS, WAIT_S = 300, 8
 
 
-@pytest.mark.xfail(reason="a new leader must commit before it reads", raises=pytest.fail.Exception, strict=False)
+@pytest.mark.xfail(reason="a new leader must commit before it reads", raises=pytest.fail.Exception, strict=True)
 def test_answered_keys_are_replayed(
     start_cluster: StartCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -28,14 +28,19 @@ def test_answered_keys_are_replayed(
     cluster.create_table("notes", NOTES)
     cluster.insert("notes", ({"id": n, "text": random.Random(n).randbytes(1500).hex()} for n in range(10)))
 
+    door = 2
+
     def ask(key: int, patient: bool = False) -> Response:
         headers = {"Idempotency-Key": f"k{key}", "Tallyhost-Deadline-Ms": "2000"}
-        return (cluster.retrying if patient else cluster.request)(*QUERY, headers=headers, node=2)
+        return (cluster.retrying if patient else cluster.request)(*QUERY, headers=headers, node=door)
 
     with calls.nearly_full(cluster.data_dir(1), free_mib=10), ThreadPoolExecutor(50) as pool:
         eventually(lambda: "new calls are refused" in cluster.log(1))
         ids = [ask(key, patient=True).headers["tallyhost-call-id"] for key in range(KEYS)]
-        cluster.kill(3)
+        # Only the groups of a dead leader wait, and a busy node may have handed all of its own over.
+        leaders = [group["leader"] for group in cluster.status()["result_groups"]]
+        door, victim = sorted((2, 3), key=leaders.count)
+        cluster.kill(victim)
         end, refused = time.monotonic() + WAIT_S, list(range(50))
         while refused and time.monotonic() < end:
             refused = [key for key, answer in zip(refused, pool.map(ask, refused), strict=True) if answer.retryable]
