@@ -61,6 +61,16 @@ bool shows_order(const Select& select) {
          (!select.distinct_on.empty() && select.sorts.empty());
 }
 
+bool has_lookup_on(Context& context, const Block& block, Owners owners) {
+  bool has_one = false;
+  for (const std::vector<TermId>& used : {block.where, block.having, block.last_terms()}) {
+    context.walk(used, [&](TermId id) {
+      return !(has_one |= context.lookups.contains(id) && (context.owners_of(id) & owners).any());
+    });
+  }
+  return has_one;
+}
+
 std::string spell_column(TermId term, std::string_view name) { return fmt::format("#{}:{:?}", term, name); }
 
 class SelectBinder final : ExpressionBinder, AggregatedRows {
@@ -187,6 +197,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   Result<TermId> bind_item(std::size_t item, Place place) {
     place.aliases = item;
+    place.path = nullptr;  // Others use it too.
     place.column_wins = ColumnWins::always;
     if (items_[item].value != nullptr) return bind(*items_[item].value, place);
     const TermId column = items_[item].column.term;
@@ -408,7 +419,10 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   }
 
   Result<TermId> bind_aggregate_call(const Syntax& call, Place place, OfNone sum_of_none) override {
-    const Place within{place.clause.empty() ? "another aggregate" : place.clause, place.aliases};
+    const Path path{&call};
+    const Place within{
+        .clause = place.clause.empty() ? "another aggregate" : place.clause, .aliases = place.aliases, .path = &path};
+    const std::size_t earlier_divisors = terms_.divisors().size();
     const Scope::Uses before = scope_.uses();
     const bool counts_rows =
         call.name == "count" && !call.distinct && !call.args.empty() && call.args[0].kind == Form::star;
@@ -420,6 +434,12 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     if (scope_.uses().own == before.own && scope_.uses().outer != before.outer)
       return unsupported(fmt::format("{} of only outer columns in a subquery (write it outside)", call.name));
     if (!place.clause.empty()) return bad_sql("the aggregate {} cannot stand in {}", call.name, place.clause);
+    // As in `case when $1 <> 0 then sum(x / $1) end`. Only constants can tell before the groups are made.
+    const auto is_fixed = [this](TermId id) { return terms_.facts(id).is_fixed; };
+    if (std::ranges::any_of(std::span(terms_.divisors()).subspan(earlier_divisors), is_fixed)) {
+      if (const std::optional<TermId> guard = TH_TRY(guard_of(place, {})); guard && is_fixed(*guard))
+        args[0] = TH_TRY(terms_.choose(*guard, args[0], TH_TRY(terms_.constant({terms_.type(args[0])}))));
+    }
     const TermId result = TH_TRY(bind_aggregate(terms_, call, args, *this, sum_of_none));
     if (call.name != "array_agg" || !context_.input_of(args[0]).is_oid || terms_.type(args[0]) != Type()) return result;
     return terms_.call(Function::relabel, {result}, call.name, {.type = kOids});
@@ -444,23 +464,51 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       return bad_sql("the window function {} cannot stand in {}", call.name, clause);
     block_.has_windows = true;
     place.without_windows = "another window function";
+    const Path path{&call};
+    place.path = &path;
     return bind_window(context_, *this, call, place, owner_);
   }
 
   // One that is named again, as by GROUP BY 1, is the same term.
   Result<TermId> bind_subquery(const Syntax& value, Place place) override {
     const std::vector<TermId> subjects = TH_TRY(bind_all(value.args, place));
-    if (const auto found = subqueries_.find({&value, subjects}); found != subqueries_.end()) return found->second;
-    const Owner first = context_.next_owner();
+    const std::tuple key(&value, subjects, place.column_wins);
+    if (const auto found = subqueries_.find(key); found != subqueries_.end()) return found->second;
+    const TermId term = TH_TRY(plan_subquery(value, subjects, place));
+    return subqueries_[key] = term;
+  }
+
+  // One that may divide by zero has no rows where its value is not used. A guard may force a domain on it, so it gets
+  // one only if it has a domain anyway, or its join divides, or a stage has met an overflow.
+  Result<TermId> plan_subquery(const Syntax& value, std::span<const TermId> subjects, Place place) {
+    Owner first = context_.next_owner();
+    const std::size_t earlier_divisors = terms_.divisors().size();
     Outside outside(context_, scope_, /*sees_tables=*/true);
-    const auto bind_block = [&] { return SelectBinder(context_, *value.select, &outside, /*is_nested=*/true).run(); };
-    std::optional<TermId> term = TH_TRY(subquery_term(context_, value, subjects, TH_TRY(bind_block()), first));
-    if (!term) {
-      TH_TRY(outside.open_domain());
-      Block block = TH_TRY(bind_block());
-      term = TH_TRY(dependent_term(context_, value, subjects, std::move(block), outside.domain().value_or(Domain())));
+    std::optional<TermId> guard;
+    const auto bind_block = [&]() -> Result<Block> {
+      Block block = TH_TRY(SelectBinder(context_, *value.select, &outside, /*is_nested=*/true).run());
+      if (guard) block.where.push_back(TH_TRY(outside.pass_in(*guard)));
+      return block;
+    };
+    Block block = TH_TRY(bind_block());
+    std::vector<TermId> divisors(terms_.divisors().begin() + std::ptrdiff_t(earlier_divisors), terms_.divisors().end());
+    if (outside.is_used() && may_fail(context_, subjects)) std::ranges::copy(subjects, std::back_inserter(divisors));
+    Owners of_divisors;  // Outer ones.
+    for (const TermId divisor : divisors) of_divisors |= context_.owners_of(divisor) & ~(~Owners() << first);
+    if (!divisors.empty()) guard = TH_TRY(guard_of(place, of_divisors));
+    // Its own subqueries could be joined to the outer rows, past the guard.
+    if (!guard || !has_lookup_on(context_, block, of_divisors)) {
+      const bool join_divides = of_divisors.any() && (value.kind != Form::scalar || may_fail(context_, block.where) ||
+                                                      may_fail(context_, block.having));
+      if (guard && (join_divides || terms_.facts(*guard).is_fixed || context_.surroundings.remedies().splits)) {
+        first = context_.next_owner();  // The guard may have subqueries of its own.
+        block = TH_TRY(bind_block());
+      }
+      if (const auto term = TH_TRY(subquery_term(context_, value, subjects, std::move(block), first))) return *term;
     }
-    return subqueries_[{&value, subjects}] = *term;
+    TH_TRY(outside.open_domain());
+    block = TH_TRY(bind_block());
+    return dependent_term(context_, value, subjects, std::move(block), outside.domain().value_or(Domain()));
   }
 
   std::optional<TermId> binding() const override {
@@ -537,7 +585,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   std::optional<GroupingSets> sets_;
   std::vector<const Syntax*> series_;  // The calls among its columns.
   std::optional<TermId> ordinal_;      // Of their rows.
-  std::map<std::pair<const Syntax*, std::vector<TermId>>, TermId> subqueries_;
+  std::map<std::tuple<const Syntax*, std::vector<TermId>, ColumnWins>, TermId> subqueries_;
 };
 
 }  // namespace

@@ -35,6 +35,8 @@ Result<TermId> ExpressionBinder::bind(const Syntax& value, Place place) {
   if (context_.depth >= kMostDepth)
     return bad_sql("with its aliases written out, an expression may be {} deep", kMostDepth);
   const int depth = context_.depth++;
+  const Path path{&value, place.path};
+  place.path = &path;
   Result<TermId> term = bind_by_kind(value, place);
   context_.depth = depth;
   if (term && context_.purpose == Purpose::type_parameters && terms_.type(*term) == Type() && may_have_fraction(value))

@@ -8,12 +8,19 @@ namespace th::query {
 // When a name that both a column and an alias have means the column.
 enum class ColumnWins : std::uint8_t { always, if_read_by_a_key, if_key };
 
+// An expression and those round it, as far up as they count for the same row.
+struct Path {
+  const Syntax* value = nullptr;
+  const Path* parent = nullptr;
+};
+
 // Where an expression stands.
 struct Place {
   std::string_view clause;  // Set where no aggregate may stand.
   std::size_t aliases = 0;  // How many items it may name.
   ColumnWins column_wins = ColumnWins::always;
   std::string_view without_windows;  // Set where an aggregate may stand, but no window function.
+  const Path* path = nullptr;
 };
 
 // Turns the expressions of one SELECT into terms. What depends on its tables and groups is left to the subclass.
@@ -44,6 +51,10 @@ class ExpressionBinder {
   virtual Result<TermId> grouped(TermId id) = 0;
   virtual bool is_part_of_key(TermId id) const = 0;
 
+  // A condition that holds wherever CASE, AND, OR, COALESCE and FILTER use the value at this place, which divides by
+  // columns of these owners. Nothing if they always do.
+  Result<std::optional<TermId>> guard_of(Place place, Owners of_divisors);
+
   Context& context_;
   Terms& terms_;
 
@@ -54,6 +65,7 @@ class ExpressionBinder {
   using Items = std::variant<std::vector<Constant>, TermId>;
 
   Result<TermId> bind_by_kind(const Syntax& value, Place place);
+  Result<std::vector<TermId>> conditions_for(const Syntax& whole, std::size_t arg, Place place);
   Result<TermId> bind_in(const Syntax& value, Place place);
   Result<TermId> is_among(TermId subject, std::vector<Constant> items, std::span<const TermId> others);
   Result<Items> bind_items(const Syntax& array, TermId subject_id, Place place);

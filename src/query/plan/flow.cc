@@ -64,6 +64,16 @@ std::uint32_t place_in(std::vector<TermId>& columns, TermId id) {
   return static_cast<std::uint32_t>(std::ranges::find(columns, id) - columns.begin());
 }
 
+// A key that may divide by zero is null in the rows that another condition keeps from matching.
+Result<TermId> guarded_key(Context& context, const Flow& side, TermId key, std::span<const TermId> on) {
+  if (!may_fail(context, {&key, 1})) return key;
+  std::vector<TermId> own;
+  std::ranges::copy_if(on, std::back_inserter(own),
+                       [&](TermId id) { return missing_inputs(context, side, {&id, 1}).empty(); });
+  const std::optional<TermId> guard = TH_TRY(all_of(context.terms, own));
+  return guard ? context.terms.choose(*guard, key, TH_TRY(context.terms.constant({context.terms.type(key)}))) : key;
+}
+
 Result<Flow> join_lookup(Context& context, Flow flow, const Lookup& lookup) {
   if (!lookup.dependent) return join(context, lookup.kind, std::move(flow), lookup.rows, lookup.on);
   std::vector<TermId> columns;
@@ -113,6 +123,12 @@ std::vector<std::uint32_t> places_from(std::uint32_t first, std::size_t count) {
   std::vector<std::uint32_t> places(count);
   std::iota(places.begin(), places.end(), first);
   return places;
+}
+
+bool may_fail(const Context& context, std::span<const TermId> ids) {
+  bool has_failure = false;
+  context.walk(ids, [&](TermId id) { return !(has_failure |= context.terms.is_failure(id)); });
+  return has_failure;
 }
 
 bool provides(const Context& context, const Flow& flow, TermId id) {
@@ -194,8 +210,8 @@ Result<PlannedJoin> plan_join(Context& context, JoinKind kind, const Flow& left,
       rest.push_back(condition);
       continue;
     }
-    plan.left_keys.push_back(place_in(planned.left, sides->first));
-    plan.right_keys.push_back(place_in(planned.right, sides->second));
+    plan.left_keys.push_back(place_in(planned.left, TH_TRY(guarded_key(context, left, sides->first, on))));
+    plan.right_keys.push_back(place_in(planned.right, TH_TRY(guarded_key(context, right, sides->second, on))));
   }
   // A key that was computed for the join may not be null where a left join has found no row, as its column is.
   for (const TermId id : planned.left) planned.columns.push_back(contains(left.columns, id) ? id : kNoTerm);

@@ -8,6 +8,9 @@ namespace th::query {
 // Whether the term can be computed from the flow's columns.
 bool provides(const Context& context, const Flow& flow, TermId id);
 
+// Whether one of them may divide by zero.
+bool may_fail(const Context& context, std::span<const TermId> ids);
+
 // Adds the lookups and windows that the terms rest on.
 Result<> attach(Context& context, Flow& flow, std::span<const TermId> wanted);
 // Adds a column for each term, and gives the place of the first. These last only until the next are added.

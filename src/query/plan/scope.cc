@@ -26,8 +26,10 @@ Result<> Outside::open_domain() {
 
 Result<TermId> Outside::find(const Syntax& name) {
   const Scope::Found found = sees_tables_ ? TH_TRY(scope_.find(name)) : Scope::Found();
-  const TermId outer =
-      TH_TRY(found.column != nullptr ? scope_.term_of(found) : scope_.find_outside(name, sees_tables_));
+  return pass_in(TH_TRY(found.column != nullptr ? scope_.term_of(found) : scope_.find_outside(name, sees_tables_)));
+}
+
+Result<TermId> Outside::pass_in(TermId outer) {
   if (context_.terms.facts(outer).is_fixed) return outer;
   is_used_ = true;
   if (!domain_) return outer;

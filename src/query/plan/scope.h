@@ -20,6 +20,8 @@ class Outside {
   bool is_used() const { return is_used_; }
 
   Result<TermId> find(const Syntax& name);
+  // What stands for an outer term within.
+  Result<TermId> pass_in(TermId outer);
   // As Scope::sees().
   bool sees(const Syntax& name) const;
 

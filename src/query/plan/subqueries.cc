@@ -211,6 +211,8 @@ class Subquery {
       if (terms_.constant_at(id)) return truth(false);
       (is_outer(id) ? outer : is_inner(id) ? inner : mixed).push_back(id);
     }
+    // The join would divide also for the outer rows that fail their own conditions.
+    if (may_fail(context_, mixed)) mixed = both(std::move(mixed), outer);
     Flow rows = rows_;
     TH_TRY(filter(context_, rows, inner));
     std::shared_ptr<const HostJoin> on_hosts;

@@ -399,6 +399,7 @@ Result<TermId> Terms::failure(Type type) {
 // A null may be divided by zero.
 Result<TermId> Terms::unless_zero(TermId divisor, TermId dividend) {
   if (facts_[divisor].is_never_zero) return divisor;
+  divisors_.push_back(divisor);
   TermId fails = TH_TRY(compare("=", divisor, TH_TRY(integer(0))));
   if (terms_[dividend].nullable) fails = TH_TRY(join(Op::all, fails, TH_TRY(negate(TH_TRY(is_null(dividend))))));
   return choose(fails, TH_TRY(failure(type(divisor))), divisor);

@@ -107,6 +107,8 @@ class Terms {
 
   // A division by zero is an overflow.
   Result<TermId> arithmetic(char sign, TermId a, TermId b);
+  // Those that may be zero, in the order in which they were met.
+  const std::vector<TermId>& divisors() const { return divisors_; }
   // Of two numbers, where the caller passes over a division by zero.
   Result<TermId> unguarded_arithmetic(char sign, TermId a, TermId b);
   // Whether it is an exact number that is divided by a positive constant.
@@ -154,6 +156,7 @@ class Terms {
   std::map<std::int64_t, std::vector<TermId>> origins_;  // By the number of the input.
   std::set<TermId> keys_;
   mutable Placeholders placeholders_;
+  std::vector<TermId> divisors_;
 };
 
 }  // namespace th::query
