@@ -47,7 +47,6 @@ def test_a_decimal_parameter_with_an_exponent_is_exact(shop: Cluster) -> None:
     assert listed == [(0,)]
 
 
-@pytest.mark.xfail(strict=True, reason="hosts rank groups by the float of an extreme of quotients")
 def test_the_first_groups_by_an_extreme_of_quotients_are_in_its_exact_order(shop: Cluster) -> None:
     by = "max((1800000000000000000 + id) / sign(id))"
     assert values(shop, f"select id from payments where id < 9 group by id order by {by} desc limit 1") == [5]

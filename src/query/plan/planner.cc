@@ -3,6 +3,7 @@
 #include "base/contains.h"
 #include "query/plan/binder.h"
 #include "query/plan/derived.h"
+#include "query/plan/extremes.h"
 #include "query/plan/filters.h"
 #include "query/plan/flow.h"
 #include "query/plan/headings.h"
@@ -29,26 +30,6 @@ void move_conditions_of_keys(Context& context, Block& block) {
     (is_of_keys ? block.where : having).push_back(condition);
   }
   block.having = std::move(having);
-}
-
-// The float of an extreme of quotients is the extreme of their floats, which hosts find far more cheaply, store, and
-// can rank by. So that is taken unless something computes with it.
-Result<> take_floats_of_extremes(Context& context, Block& block) {
-  Terms& terms = context.terms;
-  for (auto& [aggregate, result] : block.aggregates) {
-    if (!terms.is_packed(terms.type(result)) || (aggregate.fold != Fold::min && aggregate.fold != Fold::max)) continue;
-    const TermId as_float = TH_TRY(terms.only_float(result));
-    Block changed{.qualify = block.qualify, .outputs = block.outputs, .sorts = block.sorts};
-    if (block.is_limited() && !block.sorts.empty() && block.sorts[0].term == result) changed.sorts[0].term = as_float;
-    bool is_computed_with = false;
-    for (const std::vector<TermId>& used : {block.having, changed.last_terms()})
-      context.walk(used, [&](TermId id) { return is_computed_with |= id == result, id != as_float; });
-    if (is_computed_with) continue;
-    aggregate.term = TH_TRY(terms.only_float(aggregate.term));
-    result = as_float;
-    block.sorts = changed.sorts;
-  }
-  return {};
 }
 
 // The whole of the block's grouping as one stage, if hosts can do it.
@@ -87,7 +68,6 @@ Result<> add_certain_groups(Context& context, const Block& block, Block::Certain
 }
 
 Result<Flow> plan_groups(Context& context, Block& block) {
-  TH_TRY(take_floats_of_extremes(context, block));
   std::optional<Scan> scan = as_one_scan(context, block);
   Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block));
   if (block.certain) TH_TRY(add_certain_groups(context, block, *block.certain, flow));
@@ -141,7 +121,7 @@ Result<Flow> plan_clauses(Context& context, Block& block) {
   move_conditions_of_keys(context, block);
   simplify_left_joins(context, block);
   TH_TRY(move_joins_to_hosts(context, block));
-  Flow flow = TH_TRY(block.is_grouped ? plan_groups(context, block) : plan_rows(context, block));
+  Flow flow = TH_TRY(block.is_grouped ? plan_with_extremes(context, block, plan_groups) : plan_rows(context, block));
   const std::vector<TermId> outputs = block.output_terms();
   if (block.has_windows) {
     TH_TRY(attach(context, flow, windows_of(context, block)));
