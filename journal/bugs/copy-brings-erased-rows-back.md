@@ -16,4 +16,4 @@
 
 **What failed:** Stopping at any copy after a delete is simpler, but the first erasure would end all unattended upkeep.
 
-**What is left:** A Delta mirror with no key and a retention cannot tell a delete from an expiry: `test_without_a_key_but_with_a_retention_it_stays_out` is expected to fail. A change at the source that only a copy has seen leaves the row out.
+**What is left:** A Delta mirror with no key and a retention cannot tell a delete from an expiry: `test_without_a_key_but_with_a_retention_it_stays_out` is expected to fail. Other changes than a truncation that only a copy has seen [leave the row out](truncated-source-lacks-a-deleted-key.md).

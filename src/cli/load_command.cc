@@ -104,6 +104,21 @@ Result<> run_delta(const LoadOptions& options, const std::string& root) {
   return report(options.table, {totals}, std::chrono::steady_clock::now() - start);
 }
 
+// Where the later row wins, the files of a followed folder go in the order of its follower.
+Result<> order_as_followed(Client& client, const load::RemoteTable& table, const LoadOptions& options,
+                           std::vector<std::string>& paths) {
+  const std::string& on_conflict = options.loading.choices.on_conflict;
+  if (on_conflict != "replace" && on_conflict != "update") return {};
+  std::error_code ignored;  // The load names a file that has gone.
+  if (options.files.size() != 1 || !std::filesystem::is_directory(options.files.front(), ignored)) return {};
+  const std::string name = load::mirror_name(load::root_path(options.files.front()));
+  if (TH_TRY(table.find_sources(client, std::array{name})).empty()) return {};
+  std::map<std::string, std::filesystem::file_time_type> times;
+  for (const std::string& path : paths) times[path] = std::filesystem::last_write_time(path, ignored);
+  std::ranges::stable_sort(paths, {}, [&times](const std::string& path) { return times.at(path); });
+  return {};
+}
+
 Result<> run_load(const LoadOptions& options) {
   load::Loading loading = options.loading;
   const ReadOptions read = TH_TRY(parse_read_options(loading.reading.file.read, find_system_zone));
@@ -113,7 +128,7 @@ Result<> run_load(const LoadOptions& options) {
   if (const std::optional<std::string> root = load::find_delta_root(options.files)) return run_delta(options, *root);
   if (options.copy_again || options.end)
     return fail(Code::bad_request, "usage", "--copy-again and --end are for the root of a Delta table");
-  const std::vector<std::string> paths = TH_TRY(load::expand_folders(options.files));
+  std::vector<std::string> paths = TH_TRY(load::expand_folders(options.files));
   if (paths.size() > 1 && read.source)
     return fail(Code::bad_request, "usage", "--source names one file, so load each by itself");
   for (const std::string& path : paths) {
@@ -126,6 +141,7 @@ Result<> run_load(const LoadOptions& options) {
   Client client = TH_TRY(Client::open(loading.client));
   const load::RemoteTable table = TH_TRY(open_table(client, options));
   client.outlast_restarts();
+  TH_TRY(order_as_followed(client, table, options, paths));
 
   const auto start = std::chrono::steady_clock::now();
   const load::Sent sent = (options.replace ? load::replace_rows : load::load_files)(client, table, loading, paths);

@@ -160,7 +160,8 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
   if (!*erase.of_mirror && (!schema.version_by || erase.keep_us == 0))
     return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
   const std::int64_t until_us = contents.writes.surely_after(*erase.of_mirror ? kForEver : erase.keep_us);
-  return Outcome(TH_TRY(contents.deleted.erase(table, user.scope_of(erase), erase.partition_keys, *batch, until_us)));
+  return Outcome(TH_TRY(
+      contents.deleted.erase(table, user.scope_of(erase), erase.partition_keys, *batch, until_us, *erase.of_mirror)));
 }
 
 // Leaves out the rows that are not in `fresh`, and counts them as duplicates.

@@ -45,7 +45,8 @@ void rescale(std::int64_t& units, std::uint8_t& scale, std::uint8_t wanted) {
 // The hash is stored, and so fixed for ever. The ids keep tables apart, and the versions of different columns.
 class KeyHasher {
  public:
-  KeyHasher(const rows::Shape& shape, Scope scope) : shape_(shape), scope_(scope) {
+  KeyHasher(const rows::Shape& shape, Scope scope, ColumnId version_by)
+      : shape_(shape), scope_(scope), version_by_(version_by) {
     for (const auto [id, scale] : hashed_key(shape.schema)) parts_.push_back({*shape.position_of(id), scale});
   }
 
@@ -54,7 +55,7 @@ class KeyHasher {
     bytes_.clear();
     abi::Writer writer(bytes_);
     writer.put((scope_.first_generation ? scope_.first_generation : shape_.table).value);
-    writer.put(shape_.schema.version_by.value);
+    writer.put(version_by_.value);
     Bytes scales;
     bool is_rescaled = true;
     for (const auto [position, wanted] : parts_) {
@@ -86,17 +87,19 @@ class KeyHasher {
 
   const rows::Shape& shape_;
   const Scope scope_;
+  const ColumnId version_by_;
   std::vector<Part> parts_;
   Bytes bytes_;
 };
 
-Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, Scope scope, const RowBatch& batch) {
-  KeyHasher hash_of(shape, scope);
+Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, Scope scope, ColumnId version_by,
+                                           const RowBatch& batch) {
+  KeyHasher hash_of(shape, scope, version_by);
   std::vector<Versioned> rows;
   for (std::uint32_t index = 0; index < batch.rows(); ++index) {
     const std::span<const Value> row = batch.row(index);
     const KeyHash hash = TH_TRY(hash_of([&](std::uint32_t position) { return row[position]; }));
-    rows.push_back({hash, shape.version ? version_in(row[*shape.version]) : Version()});
+    rows.push_back({hash, version_by && shape.version ? version_in(row[*shape.version]) : Version()});
   }
   return rows;
 }
@@ -218,13 +221,15 @@ std::shared_ptr<const rows::Shape> DeletedVersions::shape(rows::Shapes& shapes) 
 }
 
 Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
-                                            const EncodedRows& primary_keys, std::int64_t until_us) {
+                                            const EncodedRows& primary_keys, std::int64_t until_us, bool of_mirror) {
   const rows::Shape& shape = table.shape();
+  const bool keeps_bare_keys = of_mirror && shape.version;
   WriteOutcome outcome;
   std::vector<Versioned> deleted;
   std::vector<rows::Place> places;
   const auto add_named = [&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
-    const std::vector<Versioned> named = TH_TRY(versions_of(shape, scope, slice));
+    const std::vector<Versioned> named = TH_TRY(versions_of(shape, scope, shape.schema.version_by, slice));
+    const auto bare = keeps_bare_keys ? TH_TRY(versions_of(shape, scope, {}, slice)) : std::vector<Versioned>();
     std::ranges::copy_if(named, std::back_inserter(deleted), [](const auto& row) { return row.version.has_value(); });
     for (const Found& stored : TH_TRY(find_versions(table, slice, shape.version))) {
       const auto& [hash, version] = named[stored.index];
@@ -234,6 +239,7 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
       }
       places.push_back(stored.place);
       if (!version) deleted.push_back({hash, stored.version});
+      if (keeps_bare_keys) deleted.push_back(bare[stored.index]);
     }
     return {};
   };
@@ -241,13 +247,16 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
   TH_TRY(remember(versions_, deleted, until_us));
   outcome.deleted = table.kill(std::move(places));
 
-  KeyHasher hash_of(shape, scope);
+  KeyHasher hash_of(shape, scope, shape.schema.version_by);
+  KeyHasher bare_hash_of(shape, scope, {});
   BulkDeletion bulk(versions_, until_us);
   const auto add_leaving = [&](std::span<const rows::Place> leaving) -> Result<> {
     rows::RowReader reader(table.version());
     for (const rows::Place place : leaving) {
-      const KeyHash hash = TH_TRY(hash_of([&](std::uint32_t position) { return reader.cell(place, position); }));
+      const auto cell_at = [&](std::uint32_t position) { return reader.cell(place, position); };
+      const KeyHash hash = TH_TRY(hash_of(cell_at));
       TH_TRY(bulk.add({hash, TH_TRY(version_at(reader, place, shape.version))}));
+      if (keeps_bare_keys) TH_TRY(bulk.add({TH_TRY(bare_hash_of(cell_at))}));
     }
     return {};
   };
@@ -258,19 +267,31 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
 
 Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows,
                                                ErasedRows erased, bool by_version) {
-  if (by_version && shape.version) erased = ErasedRows::stay_out;
+  const bool versions_decide = by_version && shape.version;
   rows::RowSet outdated;
-  if (erased == ErasedRows::unknown || empty()) return outdated;
+  if ((!versions_decide && erased == ErasedRows::unknown) || empty()) return outdated;
+  const bool come_back = erased == ErasedRows::come_back;
   const auto mark = [&](const RowBatch& slice, std::uint32_t first) -> Result<> {
-    const std::vector<Versioned> written = TH_TRY(versions_of(shape, scope, slice));
     std::vector<rows::Place> forgotten;
-    for (const Found& deleted : TH_TRY(find_deletes(versions_, written))) {
-      if (erased == ErasedRows::come_back) {
-        forgotten.push_back(deleted.place);
-      } else if (written[deleted.index].version <= deleted.version) {
-        outdated.add(first + static_cast<std::uint32_t>(deleted.index));
+    std::vector<std::optional<bool>> stays_out(slice.rows());
+    if (shape.version) {
+      const std::vector<Versioned> written = TH_TRY(versions_of(shape, scope, shape.schema.version_by, slice));
+      for (const Found& deleted : TH_TRY(find_deletes(versions_, written))) {
+        const bool is_forgotten = come_back && !versions_decide;
+        if (is_forgotten) forgotten.push_back(deleted.place);
+        stays_out[deleted.index] = !is_forgotten && written[deleted.index].version <= deleted.version;
       }
     }
+    if (erased != ErasedRows::unknown) {
+      const std::vector<Versioned> bare = TH_TRY(versions_of(shape, scope, {}, slice));
+      for (const Found& deleted : TH_TRY(find_deletes(versions_, bare))) {
+        std::optional<bool>& is_out = stays_out[deleted.index];
+        is_out = is_out.value_or(!come_back);
+        if (!*is_out) forgotten.push_back(deleted.place);
+      }
+    }
+    for (std::uint32_t index = 0; index < slice.rows(); ++index)
+      if (stays_out[index] == true) outdated.add(first + index);
     if (!forgotten.empty()) versions_.kill(std::move(forgotten));
     return {};
   };

@@ -13,7 +13,8 @@ namespace th {
 // The hash covers a Scope, so a version outlasts a swap of its table, but no truncation. It also covers the
 // schema's Heritage, which says whether the version outlasts a new schema.
 //
-// A mirror without versions keeps its clients' deletes here too, with a null for the version. See ErasedRows.
+// A mirror also keeps its clients' deletes under the hash that a table without versions has, so that they outlast any
+// change of its version_by. See ErasedRows.
 class DeletedVersions {
  public:
   enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
@@ -30,7 +31,7 @@ class DeletedVersions {
   // stale. Without one, the stored row's version is kept. A partition key may have more rows than memory holds, so
   // their versions go to the disk block by block.
   Result<WriteOutcome> erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
-                             const EncodedRows& primary_keys, std::int64_t until_us);
+                             const EncodedRows& primary_keys, std::int64_t until_us, bool of_mirror = false);
   // Those of a write's rows that are no newer than a delete of their key. Where no versions decide, `erased` does, and
   // the deletes of rows that come back are forgotten.
   Result<rows::RowSet> outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows,

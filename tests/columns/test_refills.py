@@ -11,7 +11,7 @@ from broker import Broker
 from exports import table_rows
 from feeds import NUMBERED
 from fees import drop
-from harness import Cluster
+from harness import TALLYHOST, Cluster
 from servers import catches_up, following
 from small_tables import create, refusal
 from test_kafka_history import broker
@@ -105,6 +105,34 @@ def test_a_loaded_file_goes_on(cluster: Cluster, tmp_path: Path, kind: str, keye
     assert keys(cluster, table) == [1, 3, 4]
     if keyed[0] == keyed[1]:
         assert unload(cluster, table, till) == 3
+
+
+def test_a_new_key_sends_no_file_with_folder_values_again(cluster: Cluster, tmp_path: Path) -> None:
+    old, new = prices(keyed=False), prices()
+    for schema in old, new:
+        schema["columns"].append({"name": "year", "type": "int64"})
+    table, lake = create(cluster, old), tmp_path / "lake"
+    (lake / "year=2026").mkdir(parents=True)
+    write(lake / "year=2026" / "till.csv", TILL)
+    cluster.cli("load", table, lake, "--folders=columns")
+    erase(cluster, table, 2)
+    cluster.cli("export", table, tmp_path / "rows")
+    assert refill(cluster, table, tmp_path / "rows", new, "--unknown-columns=ignore").returncode == 0
+    cluster.cli("load", table, lake, "--folders=columns")
+    assert keys(cluster, table) == [1, 3]
+
+
+def test_a_pipe_in_another_order_is_still_refused(cluster: Cluster, tmp_path: Path) -> None:
+    def pipe(rows: str) -> str:
+        command = [str(TALLYHOST), "load", table, "-", "--dir", str(cluster.dir)]
+        return subprocess.run(command, input="k,price\n" + rows, text=True, capture_output=True, check=False).stderr
+
+    table = create(cluster, prices(keyed=False))
+    pipe("1,1.50\n2,2.50\n")
+    export_and_refill(cluster, table, tmp_path / "rows", prices("decimal(7,3)", keyed=False))
+    assert "has the first row of" in pipe("2,2.50\n1,1.50\n")
+    pipe("3,3.50\n")
+    assert keys(cluster, table) == [1, 2, 3]
 
 
 def test_a_topic_goes_on(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:

@@ -42,9 +42,10 @@ def test_another_header_is_no_bad_row(cluster: Cluster, tmp_path: Path, header: 
     assert len(stored(cluster, table)) < 2
 
 
-def test_the_same_header_again_is_set_aside(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("before", ["", "7", "7,1", "7,1,", "\ufeff", "\0\0", "#"], ids=ascii)
+def test_the_same_header_again_is_set_aside(cluster: Cluster, tmp_path: Path, before: str) -> None:
     table = create(cluster, MOVING)
-    put(tmp_path / "log.csv", text_of([(1, 1, 1)]) + text_of([(2, 5, 7)]), 100)
+    put(tmp_path / "log.csv", text_of([(1, 1, 1)]) + before + text_of([(2, 5, 7)]), 100)
     with following(cluster, table, tmp_path, "--rejects=/dev/null") as follower:
         follower.until(lambda: stored(cluster, table) == [(1, 1, 1), (2, 5, 7)])
 

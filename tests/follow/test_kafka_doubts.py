@@ -67,6 +67,26 @@ def test_a_stale_row_after_a_compaction_stops_it(cluster: Cluster, broker: Broke
     assert topic.read("--skip-lost") == [5]
 
 
+def test_not_so_after_the_marker_of_a_commit_at_the_end(cluster: Cluster, broker: Broker) -> None:
+    def has_read_all() -> bool:
+        (source,) = cluster.retrying("GET", f"/v1/tables/{topic.table}/sources").ok()["sources"]
+        return bool(source["followed"]["offsets"][0] == log.end)
+
+    topic = Topic(cluster, broker, VERSIONS, partitions=2)
+    broker.create(topic.table, partitions=2, policy="compact")
+    log, busy = broker.topics[topic.table]
+    assert topic.read() == []
+    busy.add({**KEY, "step": 1}, KEY, flags=IN_TRANSACTION)  # The table is not current while this is open.
+    log.add({**KEY, "step": 5}, KEY, flags=IN_TRANSACTION)
+    log.commit()
+    with following(cluster, topic.table, topic.url) as follower:
+        follower.until(has_read_all)
+        log.add({**KEY, "step": 4}, KEY)
+        follower.until(has_read_all)
+        log.add({**KEY, "step": 6}, KEY)
+        follower.until(lambda: topic.steps() == [6])
+
+
 def test_a_tie_is_a_bad_record(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:
     table = create_with(cluster, version="int64", v="string")
     cluster.create_table(table, {**cluster.retrying("GET", f"/v1/tables/{table}").ok(), "version_by": "version"})

@@ -1,5 +1,6 @@
 """A folder's follower stops rather than lose values to files that it no longer sees, or never saw."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -26,6 +27,38 @@ def test_a_late_file_stops_it_after_the_newer_has_gone(cluster: Cluster, tmp_pat
         late.touch()
         follower.start()
         follower.until(lambda: stored(cluster, table) == [(1, 1, 1)])
+
+
+@pytest.mark.parametrize("runs", [True, False])
+def test_so_it_does_after_the_newer_was_renamed(cluster: Cluster, tmp_path: Path, runs: bool) -> None:
+    table, folder, done = create(cluster, MOVING), tmp_path / "in", tmp_path / "done"
+    folder.mkdir()
+    done.mkdir()
+    newer = put(folder / "b.csv", text_of([(1, 1, 2)]), modified_s=2000)
+    with following(cluster, table, folder) as follower:
+        await_a_look(cluster, table, follower)
+        if not runs:
+            follower.stop()
+        newer.rename(done / newer.name)
+        cluster.cli("source", "rename", table, f"{folder}/", f"{done}/")
+        put(folder / "a.csv", text_of([(1, 1, 1)]), modified_s=1000)
+        if not runs:
+            follower.start()
+        assert "was loaded and has gone" in follower.failure()
+    assert stored(cluster, table) == [(1, 1, 2)]
+
+
+def test_a_gone_file_from_the_future_stops_no_new_one(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    early = put(tmp_path / "a.csv", text_of([(1, 1, 1)]), modified_s=int(time.time()) + 9 * 3600)
+    with following(cluster, table, tmp_path) as follower:
+        follower.until(lambda: stored(cluster, table))
+        await_a_look(cluster, table, follower)
+        early.unlink()
+        put(tmp_path / "b.csv", text_of([(2, 1, 1)]))
+        follower.until(lambda: len(stored(cluster, table)) == 2)
+        put(tmp_path / "late.csv", text_of([(1, 1, 0)]), modified_s=1000)
+        assert "was loaded and has gone" in follower.failure()
 
 
 def test_a_log_that_its_link_has_named_unseen_stops_it(cluster: Cluster, tmp_path: Path) -> None:
@@ -59,7 +92,17 @@ def test_a_tie_is_a_bad_record(cluster: Cluster, tmp_path: Path) -> None:
     assert "line 3" in rejects_in(tmp_path / "rejects")[0]["cause"]
 
 
-@pytest.mark.xfail(strict=True, reason="`load` takes a folder by names, and its follower by times")
+def test_a_refill_takes_a_followed_folder_oldest_first(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    for number in 9, 10:
+        put(tmp_path / f"batch-{number}.csv", text_of([(1, 1, number)]), modified_s=number)
+    with following(cluster, table, tmp_path) as follower:
+        await_a_look(cluster, table, follower)
+    cluster.cli("load", table, tmp_path, "--replace", "--on-conflict=replace")
+    assert stored(cluster, table) == [(1, 1, 10)]
+
+
+@pytest.mark.xfail(strict=True, reason="without a record of its follower, `load` takes a folder by names")
 def test_a_load_of_its_folder_keeps_the_newer_value(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
     for number in 9, 10:

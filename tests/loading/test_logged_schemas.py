@@ -65,3 +65,12 @@ def test_an_index_of_pandas_is_a_column(cluster: Cluster, tmp_path: Path, years:
     assert values(cluster, table) == list(years)
     assert "v" in types_of(propose(file))
     cluster.cli("load", create_with(cluster), file)
+
+
+def test_a_piece_of_a_frame_lacks_its_index(cluster: Cluster, tmp_path: Path) -> None:
+    index = {"kind": "range", "name": "v", "start": 2024, "stop": 2028, "step": 1}
+    rows, file = pa.table({"k": [1, 1], "id": [1, 2]}), tmp_path / "piece.parquet"
+    pq.write_table(rows.replace_schema_metadata({"pandas": json.dumps({"index_columns": [index]})}), file)
+    assert "index=True" in refusal(cluster, create_with(cluster, v="int64"), file)
+    assert "v" not in types_of(propose(file))
+    cluster.cli("load", create_with(cluster), file)

@@ -3,6 +3,7 @@
 import subprocess
 from pathlib import Path
 
+import pytest
 from harness import TALLYHOST, Cluster
 from small_tables import create, create_with, refusal, values
 from tills import OTHER, items, load, schema, write
@@ -36,3 +37,11 @@ def test_an_apostrophe_before_a_formula_needs_an_option(cluster: Cluster, tmp_pa
         assert "line 3: an export puts such an apostrophe" in refusal(cluster, table, file)
         cluster.cli("load", table, file, f"--apostrophes={choice}")
         assert values(cluster, table)[1] == phone
+
+
+@pytest.mark.parametrize("text", ["'s-Hertogenbosch", "\tDelft", " =1"], ids=ascii)
+def test_so_does_any_other_that_an_export_adds(cluster: Cluster, tmp_path: Path, text: str) -> None:
+    table, file = create_with(cluster, v="string"), write(tmp_path / "cities.csv", f'k,id,v\n1,1,"\'{text}"\n')
+    assert "an export puts such an apostrophe" in refusal(cluster, table, file)
+    cluster.cli("load", table, file, "--apostrophes=strip")
+    assert values(cluster, table) == [text]

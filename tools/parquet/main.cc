@@ -254,8 +254,14 @@ arrow::Status run(std::span<char*> targets) {
     column.nanoseconds = std::move(nanoseconds);
   }
   // A table that lacks the index needs no option to leave it out.
-  if (const Target target = range ? parse_target(targets[columns.size()]) : Target{}; range && target.is_read())
-    columns.push_back({.name = range->name, .target = target, .range = range});
+  if (const Target target = range ? parse_target(targets[columns.size()]) : Target{}; range && target.is_read()) {
+    if (range->fits_rows) {
+      columns.push_back({.name = range->name, .target = target, .range = range});
+    } else if (target.kind != Target::Kind::unknown) {
+      return arrow::Status::Invalid("it lacks the values of the index ", range->name,
+                                    ", as pandas has noted only the range of a larger frame. Write it with index=True");
+    }
+  }
   return write_rows(*reader, columns, leaves);
 }
 

@@ -12,12 +12,13 @@ std::optional<RangeIndex> RangeIndex::of(const parquet::FileMetaData& file) {
   if (!marks || !marks->Contains("pandas")) return std::nullopt;
   try {
     const nlohmann::json range = nlohmann::json::parse(*marks->Get("pandas")).at("index_columns").at(0);
-    const RangeIndex index{range.at("name"), range.at("start"), range.at("step")};
+    RangeIndex index{range.at("name"), range.at("start"), range.at("step")};
     if (range.at("kind") != "range" || index.step == 0 || file.schema()->group_node()->FieldIndex(index.name) >= 0)
       return std::nullopt;
     const __int128_t span = __int128_t{range.at("stop").get<std::int64_t>()} - index.start;
     const __int128_t rows = (span + index.step + (index.step > 0 ? -1 : 1)) / index.step;
-    return rows == file.num_rows() ? std::optional(index) : std::nullopt;
+    index.fits_rows = rows == file.num_rows() || file.num_rows() == 0;
+    return index;
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }

@@ -102,8 +102,9 @@ Result<> TopicSession::pass(const Message& message) {
     const std::optional<Compaction> compaction = TH_TRY(topic_.compaction.ask());
     const Duration lag(wall_time_us() - state.current_us);
     const Result<> whole = check_gap(gap, compaction, lag, state.copying);
-    if (order_ == Order::versions && !state.copying && compaction && lag >= Duration(compaction->spares_all_us))
-      gap_us_ = wall_time_us();
+    // A message gives way only to a later one. So a gap at the end, such as the marker of a commit, hides none.
+    const bool may_hide_one = !message.is_end && compaction && lag >= Duration(compaction->spares_all_us);
+    if (order_ == Order::versions && !state.copying && may_hide_one) gap_us_ = wall_time_us();
     if (!whole) TH_TRY(topic_.forgive(whole.error(), state));
     if (compaction) note_.deleted.erase(lane);  // A tombstone that comes now may be that of a later delete.
     sink_.reach(lane, {gap.end, 0});

@@ -1,9 +1,13 @@
 #include "cli/follow/pg_copy.h"
 
+#include <thread>
+
+#include "base/contains.h"
 #include "cli/follow/change_sink.h"
 #include "cli/follow/pg_pruning.h"
 #include "cli/follow/pg_rows.h"
 #include "cli/follow/pg_watch.h"
+#include "cli/printing.h"
 
 namespace th::follow {
 namespace {
@@ -50,7 +54,9 @@ class Copy {
     state.copying = true;
     TH_TRY(stage_.save(std::move(state)));
     // Each key comes once, so versions only keep out the rows that were deleted here.
-    ChangeSink sink(stage_, /*by_version=*/true, [](std::uint32_t /*lane*/, FeedPosition position) {
+    const bool leaves_out_erased = earlier_ != nullptr && !TH_TRY(has_only_new_rows(look, columns));
+    if (leaves_out_erased) stage_.leave_out_erased_rows();
+    ChangeSink sink(stage_, /*by_version=*/leaves_out_erased, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
     });
     TH_TRY(copy_checked(look, columns, sink));
@@ -72,6 +78,44 @@ class Copy {
     mirror_.witness = {parse_lsn(made.at(0).at(1))};
     mirror_.count.through = mirror_.witness.commit;
     return catalog.look();
+  }
+
+  // After a truncation, the log has inserted every row. If it can no longer be read, it shows nothing.
+  Result<bool> has_only_new_rows(const PgLook& look, const PgColumns& columns) {
+    if (mirror_.catalog.files_hash == earlier_->catalog.files_hash) return false;
+    if (!TH_TRY(session_.slots.start_of(earlier_->slot))) return false;
+    TH_TRY(await_idle_slot());
+    const Result<bool> is_truncated = find_truncation(look, columns);
+    TH_TRY(await_idle_slot());
+    if (is_truncated || is_stopping()) return is_truncated;
+    fmt::print(stderr, "Rows that were deleted here stay out, as the log cannot be read: {}\n",
+               printable(is_truncated.error().detail));
+    return false;
+  }
+
+  // Between the table's position and the snapshot.
+  Result<bool> find_truncation(const PgLook& look, const PgColumns& columns) const {
+    PgConnection reader = TH_TRY(PgConnection::open(stage_.options().place));
+    PgRowCount logged;
+    PgRowCounter counter({look.table, columns.unique_columns()}, logged);
+    bool is_found = false;
+    const auto take = [&](const pg::Message& message) -> Result<bool> {
+      const auto* const truncate = std::get_if<pg::Truncate>(&message);
+      is_found = truncate != nullptr && contains(truncate->relations, look.table);
+      return is_found || counter.take(message) >= mirror_.count.through;
+    };
+    TH_TRY(read_log_again(reader, *earlier_, position_, take,
+                          [](std::string_view cause) { return broken_off("{}", cause); }));
+    return is_found;
+  }
+
+  // The server lets go of a slot a moment after its reader has hung up.
+  Result<> await_idle_slot() {
+    const std::string active = fmt::format("pg_replication_slots WHERE active AND slot_name = {}",
+                                           TH_TRY(connection_.literal(earlier_->slot)));
+    for (const auto end = Clock::now() + 10s; Clock::now() < end && TH_TRY(connection_.has_row("{}", active));)
+      std::this_thread::sleep_for(10ms);
+    return {};
   }
 
   // Ends that transaction.
@@ -181,7 +225,6 @@ Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& 
   const PgNumbers bound = TH_TRY(bound_numbers(follower, session.system, look.table));
   std::ignore = TH_TRY(check_source(look, follower.table().schema(), session.reading, earlier, bound));
   Follower stage = TH_TRY(follower.begin_copy());
-  if (earlier != nullptr) stage.leave_out_erased_rows();
   TH_TRY(session.slots.drop_others(feed.slot()));  // No earlier stage can be swapped in any more.
   // The old slot is only there to prove the server's history, should that restart during the copy.
   if (!TH_TRY(session.slots.has_room())) TH_TRY(session.slots.drop_others(""));

@@ -1,6 +1,7 @@
 #include "cli/follow/unseen_files.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 
 namespace th::follow {
 namespace {
@@ -39,12 +40,17 @@ Result<> MovedFiles::see(Follower& follower, const FolderScan& scan) {
   std::vector<std::string> gone;
   if (present_) std::ranges::set_difference(*present_, present, std::back_inserter(gone));
   const load::RemoteTable& table = follower.table();
-  for (const SourceRecord& record :
-       TH_TRY(present_ ? table.find_sources(follower.client(), gone) : table.all_sources(follower.client()))) {
-    const bool has_gone = record.name.starts_with(follower.name()) && !present.contains(record.name);
-    if (!has_gone || record.origin->modified_ns <= newest_ns_) continue;
+  SourceRecords records = TH_TRY(table.find_sources(follower.client(), gone));
+  // A record may have been renamed since the last scan.
+  if (!present_ || records.size() < gone.size()) records = TH_TRY(table.all_sources(follower.client()));
+  const std::int64_t now_ns = absl::GetCurrentTimeNanos();  // Earlier releases recorded times in the future too.
+  for (const SourceRecord& record : records) {
+    const bool was_here =
+        record.name.starts_with(follower.name()) || record.origin->first_name == hash_of_source_name(follower.name());
+    const std::int64_t time_ns = record.origin->modified_ns;
+    if (!was_here || present.contains(record.name) || time_ns <= newest_ns_ || time_ns > now_ns) continue;
     newest_ = record.name;
-    newest_ns_ = record.origin->modified_ns;
+    newest_ns_ = time_ns;
   }
   // It has come back, and speaks for itself.
   const bool is_back = present.contains(newest_);

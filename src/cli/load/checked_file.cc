@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "cli/export/layout.h"
 #include "cli/load/remote_table.h"
+#include "ingest/formats/cell_text.h"
 #include "ingest/formats/csv_records.h"
 #include "ingest/formats/encoding.h"
 #include "sandbox/time_zones.h"
@@ -35,7 +36,7 @@ std::vector<std::uint64_t> hashes_by_columns(const Schema& schema, const ReadRow
 
 bool looks_guarded(const Value& value) {
   const auto* const text = std::get_if<std::string_view>(&value);
-  return text != nullptr && text->size() > 1 && text->front() == '\'' && std::string_view("=+-@").contains((*text)[1]);
+  return text != nullptr && text->starts_with('\'') && needs_guard(text->substr(1));
 }
 
 }  // namespace

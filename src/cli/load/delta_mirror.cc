@@ -12,11 +12,14 @@
 namespace th::load {
 namespace {
 
+constexpr const char* kColumnsOption = "delta_columns";
+
 std::string position_name(const std::string& root) { return root + "/_delta_log"; }
 
 // See docs/internals/formats/sources.md.
 SourceRecord record_of(const std::string& root, const DeltaPosition& position, const Loading& loading,
-                       const Schema& schema) {
+                       const RemoteTable& table) {
+  const Schema& schema = table.schema();
   SourceRecord record{.name = position_name(root),
                       .options = loading.reading.file.recorded(),
                       .columns = static_cast<std::uint32_t>(schema.columns.size())};
@@ -25,7 +28,7 @@ SourceRecord record_of(const std::string& root, const DeltaPosition& position, c
   record.options["delta_commit"] = std::to_string(position.commit_hash);
   if (position.base) record.options["delta_base"] = std::to_string(*position.base);
   if (loading.reading.file.folders != "ignore") record.options.erase("folders");
-  if (last_change(schema) != 0) record.options["delta_columns"] = std::to_string(last_change(schema));
+  if (table.level() >= kPinningLevel) record.options[kColumnsOption] = std::to_string(last_change(schema));
   if (loading.reading.sifts) record.options["rejects"] = "true";
   return record;
 }
@@ -130,7 +133,9 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
                    .version = snapshot.version};
   DeltaFiles files;
   if (const std::optional<DeltaPosition> held = facts.held) {
-    const SourceRecord alike = record_of(root, *held, loading, table.schema());
+    SourceRecord alike = record_of(root, *held, loading, table);
+    // A record of an earlier level gains it without a copy, which would bring back the rows that were deleted then.
+    if (!found.front().options.contains(kColumnsOption)) alike.options.erase(kColumnsOption);
     facts.reads_alike =
         give_same_values(alike.options, found.front().options) && alike.columns == found.front().columns;
     files = TH_TRY(read_commits(snapshot, *held, facts));
@@ -165,14 +170,14 @@ Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFi
   table.set_unasked_copy(is_copy() && !is_asked_for_);
   std::vector<NamedFile> files = TH_TRY(check_files(client, table, loading_.reading, paths_));
 
-  const SourceRecord begun = record_of(root_, position_, loading_, table.schema());
+  const SourceRecord begun = record_of(root_, position_, loading_, table);
   if (begun != record_) TH_TRY(table.change_sources(client, std::array{SourceChange{record_, begun}}));
   Totals totals = TH_TRY(send(client, table, files, see));
   if (TH_TRY(table.count_rows(client, least_rows_)) < least_rows_)
     return explain(root_, false, may_have_been_restored().error());
   DeltaPosition whole = position_;
   whole.base = whole.version;
-  const SourceRecord ended = record_of(root_, whole, loading_, table.schema());
+  const SourceRecord ended = record_of(root_, whole, loading_, table);
   const Result<> saved =
       ended == begun ? Result<>() : table.change_sources(client, std::array{SourceChange{begun, ended}});
   // A later load has taken over, and sends at least the same files.

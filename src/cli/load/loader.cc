@@ -1,5 +1,7 @@
 #include "cli/load/loader.h"
 
+#include <absl/time/clock.h>
+
 #include "cli/load/progress.h"
 #include "cli/load/realignment.h"
 #include "cli/load/refill.h"
@@ -185,8 +187,10 @@ class Loader::Draft {
 
   Result<> update_keyed(const NamedFile& named, const Sighting& seen, const Plan& plan, SourceRecord& record) const {
     const bool is_unchanged = seen.match.same_text_rows == seen.rows && seen.match.reads_alike;
+    // Its rows were written by now, whatever a wrong clock says.
+    const std::int64_t written_ns = std::min(named.file.snapshot().modified_ns(), absl::GetCurrentTimeNanos());
     if (!is_unchanged || record.origin.is_left_out())
-      record.origin.set(kLevel, {.modified_ns = std::max<std::int64_t>(named.file.snapshot().modified_ns(), 1)});
+      record.origin.set(kLevel, {.modified_ns = std::max<std::int64_t>(written_ns, 1)});
     const bool lacks_values = plan.passed_rows > 0 && (seen.match.has_new_values || record.facts->unstored_hash != 0);
     if (lacks_values && !choices_.follows) {
       print_note(

@@ -31,6 +31,12 @@ Result<SourceRecord> realigned(const CheckedFile& file, SourceRecord record, boo
   } else if (run->rows != record.rows) {
     record.ticket.generation = random_generation();
   }
+  if (record.has_only_bytes() && !record.numbers_rows() && !record.bytes.end) {
+    // It has only now got keys, and with them the need to note the values of its folders.
+    SourceRecord now;
+    file.describe(now);
+    record.bytes.end = now.bytes.end;
+  }
   record.position = is_finished ? run->rows : std::min(record.position, run->rows);
   record.rows = run->rows;
   record.hash = run->hash;

@@ -7,6 +7,7 @@
 #include "cli/cluster_view.h"
 #include "cli/export/copier.h"
 #include "cli/load/places.h"
+#include "ingest/formats/row_numbers.h"
 #include "rows/column/history.h"
 
 namespace th::load {
@@ -23,12 +24,16 @@ std::unexpected<Error> has_changed(const std::string& table, const std::string& 
               table, folder);
 }
 
-Result<> add_file(const Schema& schema, const std::string& path, RowSums& sums) {
+Result<CheckedFile> check_exported(const Schema& schema, const std::string& path) {
   Reading reading;
   reading.file.read["unknown_columns"] = "ignore";  // Those that have been dropped since.
   reading.file.folders = "ignore";
   reading.file.live_files = true;
-  const CheckedFile file = TH_TRY(CheckedFile::check(schema, reading, path));
+  return CheckedFile::check(schema, reading, path);
+}
+
+Result<> add_file(const Schema& schema, const std::string& path, RowSums& sums) {
+  const CheckedFile file = TH_TRY(check_exported(schema, path));
   std::vector<Value> present;
   return file.visit(0, file.rows(), [&](const ReadRow& row) {
     present.clear();
@@ -99,6 +104,32 @@ SourceRecord under_schema(SourceRecord record, const Schema& before, const Schem
   return record;
 }
 
+// A pipe is never read again, so only the export can give the new hash of its first row. They are by its digest.
+Result<> rehash_first_rows(const Schema& schema, const std::string& folder,
+                           const std::map<std::int64_t, SourceRecord*>& pipes) {
+  const auto numbering = numbering_columns(schema);
+  if (!numbering || pipes.empty()) return {};
+  RowHasher hasher(schema, kMaxColumns);
+  std::vector<Value> piped;
+  const auto [selection, files] = TH_TRY(read_manifest(folder));
+  for (const auto& entry : files) {
+    const Result<CheckedFile> file = check_exported(schema, folder + entry.first);
+    if (!file && file.error().code == Code::bad_request) continue;  // Only the user's options make it fit.
+    if (!file) return std::unexpected(file.error());
+    TH_TRY(file->visit(0, file->rows(), [&](ReadRow row) {
+      const auto* const digest = std::get_if<std::int64_t>(&row.values[numbering->digest]);
+      const auto pipe = digest != nullptr ? pipes.find(*digest) : pipes.end();
+      if (pipe == pipes.end()) return;
+      piped.assign(row.as_read.begin(), row.as_read.end());
+      piped[numbering->row] = piped[numbering->digest] = Value();
+      row.as_read = piped;
+      row.numbered = true;
+      pipe->second->first_row = hasher.hash_alone(row);
+    }));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::optional<Refill>> Refill::find(Client& client, const RemoteTable& table,
@@ -147,6 +178,13 @@ Result<> Refill::carry_records(Client& client, const RemoteTable& stage) const {
     if (!loaded.contains(record.name) && record.name != kAdoptionMark)
       changes.push_back({.wanted = under_schema(std::move(record), table_.schema(), stage.schema())});
   }
+  std::map<std::int64_t, SourceRecord*> pipes;
+  for (SourceChange& change : changes) {
+    SourceRecord& record = change.wanted.value();
+    if (record.numbers_rows() && record.has_only_bytes() && record.name.starts_with(kPipePrefix))
+      pipes[digest_of(record.ticket.id, 1)] = &record;
+  }
+  for (const Export& one : exports_) TH_TRY(rehash_first_rows(stage.schema(), one.folder, pipes));
   return stage.change_sources(client, changes);
 }
 

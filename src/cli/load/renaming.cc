@@ -14,12 +14,20 @@ Result<Renaming> plan_renaming(const SourceRecords& records, const std::string& 
   Renaming renaming;
   std::vector<SourceChange> forgotten;
   std::map<std::uint64_t, std::string> new_names;  // By id.
+  std::vector<std::string> feeds;
+  for (const SourceRecord& record : records)
+    if (record.feed) feeds.push_back(record.name);
   for (const auto& [name, record] : stored) {
     const bool is_below = name.starts_with(from) && !(to.starts_with(from) && name.starts_with(to));
     if (record.feed || (is_folder ? !is_below : name != from)) continue;
     SourceRecord moved = record;
     moved.name = to + name.substr(from.size());
     moved.origin.set(kLevel, &FileOrigin::inode, 0);  // The user says that this name is the file.
+    // The follower of its folder goes on keeping older files from replacing its rows.
+    for (const std::string& feed : feeds) {
+      if (name.starts_with(feed) && record.origin->modified_ns != 0)
+        moved.origin.set(kLevel, &FileOrigin::first_name, hash_of_source_name(feed));
+    }
     if (is_folder && !TH_TRY(is_there(moved.name)) && TH_TRY(is_there(name))) {
       ++renaming.left;
       continue;

@@ -26,12 +26,6 @@ void append_bare(std::string& out, const Column& column, const Value& value) {
   out += number != 0 ? "true" : "false";
 }
 
-// Some spreadsheets trim a field first.
-bool needs_guard(std::string_view text) {
-  const std::size_t first = text.find_first_not_of(' ');
-  return first != std::string_view::npos && std::string_view("=+-@'\t\r\n").contains(text[first]);
-}
-
 }  // namespace
 
 void append_decimal(std::string& out, __int128_t unscaled, std::size_t scale) {
@@ -72,6 +66,12 @@ std::string cell_to_json(const Column& column, const Value& value) {
   std::string json;
   append_json(json, column, value);
   return json;
+}
+
+// Some spreadsheets trim a field first.
+bool needs_guard(std::string_view text) {
+  const std::size_t first = text.find_first_not_of(' ');
+  return first != std::string_view::npos && std::string_view("=+-@'\t\r\n").contains(text[first]);
 }
 
 void append_csv(std::string& out, const Column& column, const Value& value, CsvText text) {

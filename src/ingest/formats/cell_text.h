@@ -12,6 +12,7 @@ std::string cell_to_json(const Column& column, const Value& value);
 // A spreadsheet runs text that starts with = + - or @ as a formula, even in quotes. `guarded` puts an apostrophe before
 // such text, and before any that starts with one, so that the option `apostrophes=strip` undoes it.
 enum class CsvText : std::uint8_t { guarded, verbatim };
+bool needs_guard(std::string_view text);
 // Text is always in quotes, and a null is nothing.
 void append_csv(std::string& out, const Column& column, const Value& value, CsvText text);
 

@@ -62,6 +62,22 @@ Result<std::vector<Record>> split_json(std::string_view text, std::uint64_t line
   return found;
 }
 
+// Whether it is the header again, behind a byte order mark or what a writer left of a line as it died.
+bool repeats_header(const ColumnNames& names, const CsvHeader& header, std::span<const CsvField> fields,
+                    std::span<const std::optional<std::size_t>> columns) {
+  constexpr std::size_t kMostNameBytes = 256;
+  if (header.columns.empty() || columns.size() < header.columns.size()) return false;
+  const std::size_t first = columns.size() - header.columns.size();
+  if (!std::ranges::equal(columns.subspan(first + 1), std::span(header.columns).subspan(1)) ||
+      std::ranges::any_of(columns.first(first), [](auto one) { return one.has_value(); }))
+    return false;
+  if (columns[first] || !header.columns.front()) return columns[first] == header.columns.front();
+  const std::string_view text = fields[first].text;
+  for (std::size_t size = 1; size < std::min(text.size(), kMostNameBytes); ++size)
+    if (names.find(text.substr(text.size() - size)) == header.columns.front()) return true;
+  return false;
+}
+
 // Whether it names at least half as many columns as the header, but otherwise. The rows after it are then unlike those
 // before.
 bool is_other_header(const Schema& schema, const ReadOptions& options, const CsvHeader& header,
@@ -74,7 +90,8 @@ bool is_other_header(const Schema& schema, const ReadOptions& options, const Csv
   const auto named = [](const auto& all) {
     return std::ranges::count_if(all, [](auto one) { return one.has_value(); });
   };
-  return named(columns) > 1 && 2 * named(columns) >= named(header.columns) && columns != header.columns;
+  return named(columns) > 1 && 2 * named(columns) >= named(header.columns) &&
+         !repeats_header(names, header, records.fields(), columns);
 }
 
 // Finds the bad ones by halves.
