@@ -1,6 +1,7 @@
 #include "query/plan/recursion.h"
 
 #include "query/plan/binder.h"
+#include "query/plan/functions.h"
 #include "query/plan/planner.h"
 #include "query/sql/refusal.h"
 
@@ -31,6 +32,23 @@ bool outgrows(const Terms& terms, const Select& start, std::size_t column, Type 
          (step.kind == Kind::quotient || (step.kind == Kind::exact && step.scale > first.scale));
 }
 
+// Whether the product of two such quotients has room.
+Result<TermId> is_short(Terms& terms, TermId id) {
+  constexpr int kMostSymbols = 80;  // Of its packed text, where each stands for 6 bits at most.
+  return terms.within(TH_TRY(call_function(terms, "length", std::array{TH_TRY(terms.packed(id))}, 0)), 0, kMostSymbols);
+}
+
+// A quotient can gain digits with every step. Once it has too many for another, it goes on with the 32 that two floats
+// hold, or with those of one if it is very small or large.
+Result<TermId> bounded(Terms& terms, TermId id) {
+  const TermId high = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.only_float(id))));
+  const TermId rest = TH_TRY(terms.arithmetic('-', id, high));
+  const TermId low = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.only_float(rest))));
+  const TermId both = TH_TRY(terms.arithmetic('+', high, low));
+  const TermId rounded = TH_TRY(terms.choose(TH_TRY(is_short(terms, high)), both, high));
+  return terms.choose(TH_TRY(is_short(terms, id)), id, rounded);
+}
+
 // Each step goes on with the rows of its own binding.
 Result<> tie_to_binding(Context& context, Block& step, std::uint32_t recursion, const Domain& domain) {
   const auto last = std::ranges::find(step.sources, recursion, &Source::recursion);
@@ -52,7 +70,7 @@ Result<std::vector<Block>> bind_recursion(Context& context, const From& from, Ou
   }
   const bool is_dependent = outside != nullptr && outside->domain();
   if (is_dependent) columns.emplace_back();
-  context.steps[from.recursion] = std::move(columns);
+  context.steps[from.recursion] = columns;
   Block step = TH_TRY(bind_select(context, *from.selects[1], outside));
   for (std::size_t at = 0; at < std::min(start.outputs.size(), step.outputs.size());) {
     Type& type = context.steps[from.recursion][at].type;
@@ -65,8 +83,11 @@ Result<std::vector<Block>> bind_recursion(Context& context, const From& from, Ou
     step = TH_TRY(bind_select(context, *from.selects[1], outside));
     at = 0;
   }
-  for (std::size_t at = 0; at < std::min(start.outputs.size(), step.outputs.size()); ++at)
-    step.outputs[at].term = TH_TRY(as_type_of(context, start.outputs[at].term, step.outputs[at].term));
+  for (std::size_t at = 0; at < std::min(start.outputs.size(), step.outputs.size()); ++at) {
+    TermId& term = step.outputs[at].term;
+    term = TH_TRY(as_type_of(context, start.outputs[at].term, term));
+    if (context.terms.is_packed(columns[at].type)) term = TH_TRY(bounded(context.terms, term));
+  }
   if (is_dependent) TH_TRY(tie_to_binding(context, step, from.recursion, outside->domain().value_or(Domain())));
   return std::vector{std::move(start), std::move(step)};
 }
