@@ -61,3 +61,15 @@ def test_a_right_join_in_brackets_is_joined_first(start_cluster: StartCluster) -
     for tie in ("b.v = a.v", "coalesce(b.v, 7) = a.v"):
         sql = f"select count(*), sum(a.id - c.v) from {a} a join ({b} b right join {c} c on b.id = c.id) on {tie}"
         assert twins.compare(sql) == "rows"
+
+
+def test_a_percentile_of_quotients_over_a_large_join_is_found(start_cluster: StartCluster) -> None:
+    twins = start_twins(start_cluster)
+    sales = add_table(twins, [{"k": n % 3000, "id": n, "cents": 7 * n} for n in range(20_000)])
+    cards = add_table(twins, [{"k": n, "id": n, "most": n} for n in range(3000)])
+    joined = f"from {sales} s join {cards} c on c.k = s.k"
+    for sql in (
+        f"select round(median(cents / nullif(most, 0)), 6) {joined}",
+        f"select s.k % 2, round(quantile_disc(cents / nullif(most, 0), 0.9), 6) {joined} group by 1 order by 1",
+    ):
+        assert twins.compare(sql) == "rows"

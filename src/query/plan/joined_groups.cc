@@ -148,13 +148,35 @@ Result<Grouping> plan_grouping(Context& context, Block& block) {
   return Grouping{TH_TRY(project(context, TH_TRY(joins.join_all()), columns)), std::move(plan)};
 }
 
+// Once hosts join the rows themselves, they search for a percentile of quotients as among those of one table: by
+// floats. Gives the value of each aggregate.
+Result<std::vector<TermId>> take_floats_of_percentiles(Context& context, Block& block) {
+  Terms& terms = context.terms;
+  const bool is_of_hosts = block.sources.size() == 1 && !block.sources[0].joined.empty();
+  std::vector<TermId> values;
+  for (auto& [aggregate, result] : block.aggregates) {
+    values.push_back(result);
+    if (!is_of_hosts || aggregate.fold != Fold::percentile || !terms.is_packed(terms.type(result))) continue;
+    aggregate.term = TH_TRY(terms.only_float(aggregate.term));
+    result = TH_TRY(context.add_column({Kind::real}));
+    values.back() = TH_TRY(terms.as_quotient_if_float(result));
+  }
+  return values;
+}
+
 }  // namespace
 
 Result<Flow> plan_joined_groups(Context& context, Block& block) {
+  const std::vector<Block::Aggregated> asked = block.aggregates;
+  std::vector<TermId> values = TH_TRY(take_floats_of_percentiles(context, block));
+  values.insert(values.begin(), block.keys.begin(), block.keys.end());
   auto [flow, plan] = TH_TRY(narrow_percentiles(context, block, [&] { return plan_grouping(context, block); }));
   push(flow, std::move(plan));
   flow.columns = block.keys;
   for (const Block::Aggregated& aggregate : block.aggregates) flow.columns.push_back(aggregate.result);
+  flow = TH_TRY(project(context, std::move(flow), values));
+  block.aggregates = asked;
+  std::ranges::transform(asked, flow.columns.begin() + std::ssize(block.keys), &Block::Aggregated::result);
   return flow;
 }
 
