@@ -12,4 +12,4 @@
 
 **Test:** `test_a_limit_without_an_order_gives_the_latest_rows`.
 
-**Cost:** Where hosts cannot cut them, rows travel with their time, so fewer are equal.
+**Cost:** Where hosts cannot cut them, rows travelled with their time, which [refused large tables](limit-beside-a-window-is-refused.md).

@@ -12,4 +12,4 @@
 
 **Test:** `tests/query/statements/keys_of_groups.test`.
 
-**Cost:** An expression must be written like its key: after `ROLLUP (x::bigint)`, a bare `x` is refused.
+**Cost:** At first [another spelling was missed](rollup-misses-another-spelling.md).

@@ -11,7 +11,7 @@
 #include "query/plan/functions.h"
 #include "query/plan/grouping_sets.h"
 #include "query/plan/headings.h"
-#include "query/plan/scan.h"
+#include "query/plan/latest_rows.h"
 #include "query/plan/series.h"
 #include "query/plan/sources.h"
 #include "query/plan/subqueries.h"
@@ -124,22 +124,12 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     block_.limit = TH_TRY(count_at(select_.limit, "LIMIT")).value_or(UINT64_MAX);
     block_.offset = TH_TRY(count_at(select_.offset, "OFFSET")).value_or(0);
     if (select_.keeps_ties) TH_TRY(keep_ties());
-    TH_TRY(take_latest_rows());
     if (block_.has_windows && !is_nested_) move_windows_to_hosts(context_, block_, owner_);
-    return {};
-  }
-
-  // A LIMIT without an order gives the latest rows of the first table, however they are joined.
-  Result<> take_latest_rows() {
     if (block_.limit == UINT64_MAX || !block_.sorts.empty() || block_.is_grouped || !select_.distinct_on.empty() ||
         block_.distinct || has_part(select_, shows_order_in_window))
       return {};
-    const auto first = std::ranges::find_if(
-        block_.sources, [](const Source& source) { return source.is_stored() || !source.branches.empty(); });
-    if (first == block_.sources.end() || !first->is_stored() || first->is_left) return {};
-    if (const ColumnId time = first->table.schema->order_by)
-      block_.sorts.push_back({TH_TRY(column_of(context_, *first, time)), /*descending=*/true});
-    return {};
+    return take_latest_rows(context_, block_,
+                            /*stands_alone=*/outside_ == nullptr || (!outside_->is_used() && !binding()));
   }
 
   Result<> keep_ties() {
@@ -201,7 +191,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     place.column_wins = ColumnWins::always;
     if (items_[item].value != nullptr) return bind(*items_[item].value, place);
     const TermId column = items_[item].column.term;
-    return sets_ && place.clause.empty() ? sets_->find(TH_TRY(spell_item(item))).value_or(column) : column;
+    if (finds_meaning_) return stand_in(column, items_[item].column.name);
+    return sets_ && place.clause.empty() ? sets_->find(TH_TRY(name_item(item))).value_or(column) : column;
   }
 
   // Equal for expressions that are written alike, once their names are resolved.
@@ -234,6 +225,32 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     return value != nullptr ? spell(*value, item) : spell_column(column.term, column.name);
   }
 
+  Result<GroupingSets::Name> name_key(const Syntax& value, std::size_t aliases) {
+    GroupingSets::Name name{TH_TRY(spell(value, aliases))};
+    if (has_part(value, is_aggregate_call)) return name;
+    finds_meaning_ = true;
+    if (const Result<TermId> meaning = bind(value, {"GROUP BY", aliases})) name.meaning = *meaning;
+    finds_meaning_ = false;
+    return name;
+  }
+
+  Result<GroupingSets::Name> name_item(std::size_t item) {
+    const auto& [value, alias, column] = items_[item];
+    if (value != nullptr) return name_key(*value, item);
+    return GroupingSets::Name{TH_TRY(spell_item(item)), TH_TRY(stand_in(column.term, column.name))};
+  }
+
+  Result<TermId> stand_in(TermId column, std::string_view name) {
+    if (terms_.facts(column).is_fixed) return column;
+    const std::string spelling = spell_column(column, name);
+    if (const auto found = stand_ins_.find(spelling); found != stand_ins_.end()) return found->second;
+    Context::Input input = context_.input_of(column);
+    input.bits = context_.bits_of(column);
+    const TermId id = TH_TRY(context_.add_input({Op::input, terms_.type(column), /*nullable=*/true}, input));
+    terms_.note_origin(terms_[id], column);
+    return stand_ins_[spelling] = id;
+  }
+
   Result<TermId> bind_condition(const Syntax& value, Place place, std::string_view clause) {
     return terms_.condition(TH_TRY(bind(value, place)), clause);
   }
@@ -254,7 +271,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
       const std::optional<std::size_t> item = by_items ? at : TH_TRY(ordinal(select_.groups[at], clause));
       const TermId key = TH_TRY(item ? bind_item(*item, {clause}) : bind(select_.groups[at], of_rows(clause)));
       if (has_sets)
-        written.push_back({TH_TRY(item ? spell_item(*item) : spell(select_.groups[at], items_.size())), key});
+        written.push_back({TH_TRY(item ? name_item(*item) : name_key(select_.groups[at], items_.size())), key});
       if (!contains(block_.keys, key)) block_.keys.push_back(TH_TRY(storable(terms_, key)));
     }
     for (const TermId key : block_.keys) terms_.note_key(key);
@@ -267,9 +284,9 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     const bool is_grouping = value.kind == Form::function && value.name == "grouping";
     if (!sets_ || !place.clause.empty())
       return is_grouping ? bad_sql("GROUPING needs ROLLUP, CUBE or GROUPING SETS") : Result<std::optional<TermId>>();
-    if (!is_grouping) return sets_->find(TH_TRY(spell(value, place.aliases)));
-    std::vector<std::string> keys;
-    for (const Syntax& key : value.args) keys.push_back(TH_TRY(spell(key, place.aliases)));
+    if (!is_grouping) return sets_->find(TH_TRY(name_key(value, place.aliases)));
+    std::vector<GroupingSets::Name> keys;
+    for (const Syntax& key : value.args) keys.push_back(TH_TRY(name_key(key, place.aliases)));
     return sets_->grouping(terms_, keys);
   }
 
@@ -404,6 +421,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     // The names of files may differ in their underscores too, but here that is no reason to hide an alias.
     if (found.column != nullptr && !(alias && found.is_loose)) {
       const TermId column = TH_TRY(scope_.term_of(found));
+      if (finds_meaning_) return stand_in(column, found.column->name);
       if (!alias || means_column(column, place.column_wins)) return column;
     }
     if (alias) return bind_item(*alias, place);
@@ -471,6 +489,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
 
   // One that is named again, as by GROUP BY 1, is the same term.
   Result<TermId> bind_subquery(const Syntax& value, Place place) override {
+    if (finds_meaning_) return unsupported("a subquery in a key that is written in two ways");
     const std::vector<TermId> subjects = TH_TRY(bind_all(value.args, place));
     const std::tuple key(&value, subjects, place.column_wins);
     if (const auto found = subqueries_.find(key); found != subqueries_.end()) return found->second;
@@ -586,6 +605,8 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   std::vector<const Syntax*> series_;  // The calls among its columns.
   std::optional<TermId> ordinal_;      // Of their rows.
   std::map<std::tuple<const Syntax*, std::vector<TermId>, ColumnWins>, TermId> subqueries_;
+  bool finds_meaning_ = false;               // See GroupingSets::Name.
+  std::map<std::string, TermId> stand_ins_;  // By the spelling of a column.
 };
 
 }  // namespace

@@ -31,9 +31,10 @@ Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::sp
   for (const Written& key : written) {
     if (terms.facts(key.term).is_fixed) return unsupported("a constant in a grouping set");
     const auto has_it = [&](const auto& set) {
-      return std::ranges::any_of(set, [&](auto at) { return written[at].spelling == key.spelling; });
+      return std::ranges::any_of(set, [&](auto at) { return written[at].name.spelling == key.name.spelling; });
     };
-    Key& own = result.keys_[key.spelling];
+    Key& own = result.keys_[key.name.spelling];
+    own.meaning = key.name.meaning;
     own.is_in_set = TH_TRY(in_sets(terms, number, sets, has_it));
     const TermId null = TH_TRY(terms.constant({terms.type(key.term)}));
     own.term = TH_TRY(terms.choose(own.is_in_set, key.term, null));
@@ -47,18 +48,27 @@ Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::sp
   return result;
 }
 
-std::optional<TermId> GroupingSets::find(const std::string& spelling) const {
-  const auto found = keys_.find(spelling);
-  return found != keys_.end() ? std::optional(found->second.term) : std::nullopt;
+// Of keys that mean the same, a plain column is found, as its spelling sorts first.
+const GroupingSets::Key* GroupingSets::key_of(const Name& name) const {
+  auto found = keys_.find(name.spelling);
+  if (found == keys_.end() && name.meaning)
+    found = std::ranges::find(keys_, name.meaning, [](const auto& each) { return each.second.meaning; });
+  return found != keys_.end() ? &found->second : nullptr;
 }
 
-Result<TermId> GroupingSets::grouping(Terms& terms, std::span<const std::string> spellings) const {
+std::optional<TermId> GroupingSets::find(const Name& name) const {
+  const Key* const key = key_of(name);
+  return key != nullptr ? std::optional(key->term) : std::nullopt;
+}
+
+Result<TermId> GroupingSets::grouping(Terms& terms, std::span<const Name> names) const {
   TermId bits = TH_TRY(terms.integer(0));
-  for (const std::string& key : spellings) {
-    if (!keys_.contains(key)) return bad_sql("GROUPING takes keys of ROLLUP, CUBE or GROUPING SETS");
+  for (const Name& name : names) {
+    const Key* const key = key_of(name);
+    if (key == nullptr) return bad_sql("GROUPING takes keys of ROLLUP, CUBE or GROUPING SETS");
     const TermId doubled = TH_TRY(terms.arithmetic('+', bits, bits));
-    bits = TH_TRY(terms.choose(keys_.at(key).is_in_set, doubled,
-                               TH_TRY(terms.arithmetic('+', doubled, TH_TRY(terms.integer(1))))));
+    bits =
+        TH_TRY(terms.choose(key->is_in_set, doubled, TH_TRY(terms.arithmetic('+', doubled, TH_TRY(terms.integer(1))))));
   }
   return bits;
 }

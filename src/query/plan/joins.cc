@@ -9,6 +9,7 @@
 #include "query/plan/first_rows.h"
 #include "query/plan/flow.h"
 #include "query/plan/host_joins.h"
+#include "query/plan/latest_rows.h"
 
 namespace th::query {
 namespace {
@@ -161,7 +162,9 @@ void Joins::need(TermId id) {
   context_.walk({&id, 1}, [&](TermId part) {
     Side* const side = sole_side_of(part);
     const Kind kind = terms_.type(part).kind;
-    const bool travels = block_.is_grouped && (kind != Kind::quotient || contains(block_.keys, part));
+    const bool travels =
+        block_.is_grouped ? kind != Kind::quotient || contains(block_.keys, part)
+                          : block_.has_windows && contains(block_.sort_terms(), part) && is_barred_time(terms_, part);
     if (side == nullptr || !(terms_[part].op == Op::input || (travels && is_pushable(part, *side)))) return true;
     if (!contains(side->scan.keys, part)) side->scan.keys.push_back(part);
     return false;

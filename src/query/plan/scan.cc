@@ -165,7 +165,8 @@ class ScanPlanner {
     std::vector<TermId> columns = scan_.keys;
     for (const std::uint32_t key : by_partition_.descending) columns[key] = kNoTerm;
     // Those that only sort rows are computed again.
-    for (TermId& key : columns) key = scan_.lists_rows && key != kNoTerm && terms_[key].op != Op::input ? kNoTerm : key;
+    const bool is_cut = scan_.lists_rows && scan_.is_limited();
+    for (TermId& key : columns) key = is_cut && key != kNoTerm && terms_[key].op != Op::input ? kNoTerm : key;
     for (const Scan::Aggregated& aggregate : scan_.aggregates) columns.push_back(aggregate.result);
     rows_.by_partition.set(context_.level, std::move(by_partition_));
     stage_.plan.args = encode(rows_);
