@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/generations.h"
 #include "catalog/staging.h"
 
 namespace th {
@@ -260,6 +261,7 @@ Result<> run(Catalog& catalog, const NoteUnheard& note) {
 Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
   const auto is_its_job = [&](const auto& each) { return each.second.table.id == repeat.table; };
   if (!catalog.has_dropped(repeat.table) || std::ranges::any_of(catalog.table_jobs, is_its_job)) return {};
+  if (!repeat.found.is_left_out() && may_be_newest(catalog, *repeat.found)) return {};
   if (!repeat.found.is_left_out()) recover_if_forgotten(catalog, *repeat.found);
   if (catalog.has_dropped(repeat.table)) queue_drop_again(catalog, repeat.table);
   ++catalog.version;

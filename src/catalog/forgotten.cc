@@ -1,17 +1,36 @@
 #include "catalog/forgotten.h"
 
 #include "base/contains.h"
+#include "catalog/generations.h"
 #include "catalog/ids.h"
 
 namespace th {
+namespace {
+
+constexpr std::string_view kRecovered = "recovered_";
+
+bool is_being_recovered(const Catalog& catalog, TableId first_generation) {
+  return std::ranges::any_of(catalog.table_jobs, [&](const auto& named) {
+    const auto& [name, job] = named;
+    return name.starts_with(kRecovered) && !job.drop && !catalog.tables.contains(name) &&
+           job.table.first_generation() == first_generation;
+  });
+}
+
+}  // namespace
+
+bool may_be_newest(const Catalog& catalog, const FoundTable& found) {
+  const auto is_its_first = [&](const auto& named) { return named.second.id == found.first_generation; };
+  return is_being_recovered(catalog, found.first_generation) || std::ranges::any_of(catalog.tables, is_its_first);
+}
 
 void recover_if_forgotten(Catalog& catalog, const FoundTable& found) {
   const auto is_known = [&](TableId id) { return id <= catalog.last_table || contains(catalog.drawn_tables, id); };
   const auto succeeds_it = [&](const auto& named) { return named.second.first_generation() == found.first_generation; };
-  const std::string name = fmt::format("recovered_{}", found.id.value);
+  const std::string name = fmt::format("{}{}", kRecovered, found.id.value);
   if (is_stage_id(found.first_generation) || is_known(found.id) || is_known(found.first_generation) ||
-      std::ranges::any_of(catalog.tables, succeeds_it) || catalog.tables.contains(name) ||
-      catalog.table_jobs.contains(name) || !validate(found.schema))
+      std::ranges::any_of(catalog.tables, succeeds_it) || is_being_recovered(catalog, found.first_generation) ||
+      catalog.tables.contains(name) || catalog.table_jobs.contains(name) || !validate(found.schema))
     return;
   TableInfo table{found.id, found.version, found.schema};
   if (found.first_generation != found.id) table.first_id.set(catalog.level, found.first_generation);

@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "catalog/columns.h"
 #include "catalog/commands.h"
+#include "catalog/generations.h"
 #include "catalog/ids.h"
 #include "catalog/restore.h"
 
@@ -211,6 +212,8 @@ Result<> run(Catalog& catalog, const DisownForgotten& disown) {
   if (catalog.restoring) return {};  // It lists its tables last.
   for (const FoundTable& found : *disown.found) recover_if_forgotten(catalog, found);
   for (const TableId table : disown.tables) {
+    const auto found = std::ranges::find(*disown.found, table, &FoundTable::id);
+    if (found != disown.found->end() && may_be_newest(catalog, *found)) continue;
     const auto is_its_job = [&](const auto& each) { return each.second.table.id == table; };
     if (catalog.find_table(table).second == nullptr && std::ranges::none_of(catalog.table_jobs, is_its_job))
       queue_drop_again(catalog, table);

@@ -256,6 +256,27 @@ TEST_F(Staging, APurgeDisownsOnlyWhatIsNotListed) {
   EXPECT_TRUE(catalog_.table_jobs.at(job_of(forgotten)).drop);
 }
 
+TEST_F(Staging, NoGenerationOfAForgottenTableIsDroppedWhileItMayBeTheNewest) {
+  catalog_.level = kPinningLevel;
+  catalog_.disowns_forgotten_tables = true;
+  const TableId old(first_.value ^ 1U);
+  const FoundTable newer{TableId(0x8000'0001), old, 1, schema_of()};
+  DisownForgotten disown{{old, newer.id}};
+  disown.found.set(kPinningLevel, {{old, old, 1, schema_of()}, newer});
+  RepeatDrop repeat{newer.id};
+  repeat.found.set(kPinningLevel, newer);
+  const auto drops_newer = [&] {
+    EXPECT_TRUE(apply_command(catalog_, repeat));
+    return catalog_.table_jobs.contains(job_of(newer.id));
+  };
+  EXPECT_EQ(ask(disown), "");
+  EXPECT_FALSE(drops_newer());
+  finish_jobs();
+  EXPECT_FALSE(drops_newer());
+  EXPECT_TRUE(apply_command(catalog_, RecallSwap{old, {newer.id, 1, schema_of()}}));
+  EXPECT_EQ(catalog_.tables.at(fmt::format("recovered_{}", old.value)).id, newer.id);
+}
+
 TEST_F(Staging, YearsOfReplacementsDoNotGrowTheCatalog) {
   ask(DefineTable{"u", schema_of()});
   finish_jobs();
