@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kTickInterval = 200ms;
 constexpr Duration kRetryPause = 1s;
+constexpr Duration kMarkRetryPause = 5s;  // Less than a standby waits for a sign of life.
 // A failover can oust two writers. After that the rival is another cluster, whose next pause must not cost it the
 // archive.
 constexpr unsigned kMostOusted = 2;
@@ -20,6 +21,8 @@ constexpr Duration kCheckInterval = 10s;  // Each check costs each of the catalo
 constexpr Duration kLongestVisit = 6s;
 constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
+constexpr Duration kHoldInterval = 2s;     // Far less than the nodes wait for a reader's next round.
+constexpr std::uint64_t kLeastOfASlowRound = 256_KiB;  // More than refused requests move.
 constexpr Duration kLongestBase = 24h;
 constexpr Duration kLossShownFor = 24h;  // A new base may be whole before anyone has looked.
 constexpr const char* kAdviceOnALostPlace =
@@ -158,17 +161,29 @@ void Archiver::stop(ChangeOrigin origin, Done<Unheard> done) {
   auto mark = [this, place = adoption_.is_in_doubt() ? "" : context_.cluster.catalog()->archive,
                done = std::move(done)](Result<Unheard> stopped) mutable {
     if (!stopped || place.empty() || context_.cluster.catalog()->archive == place) return done(std::move(stopped));
-    const auto work = [own = context_.cluster.catalog()->cluster, epoch = context_.bus.epochs().now()](
-                          ObjectStore& store) { return mark_stopped(store, own, epoch); };
     auto end = [stopped = std::move(stopped), done = std::move(done)](const Result<>& marked) mutable {
-      if (!marked) log::warn("a standby cannot tell that the archive was stopped: {}", marked.error().detail);
+      if (!marked) log::warn("a standby cannot tell yet that the archive was stopped: {}", marked.error().detail);
       done(std::move(stopped));
     };
-    const Result<Place> opened = open(place);
-    if (!opened) return end(std::unexpected(opened.error()));
-    opened->run(context_.env, work, unless_hung<void>(context_.env.loop, kLongestVisit / 2, std::move(end)));
+    leave_stop_mark(place, unless_hung<void>(context_.env.loop, kLongestVisit / 2, std::move(end)));
   };
   context_.cluster.change(SetArchive{}, std::move(mark), std::move(origin));
+}
+
+// An archive is often stopped because it is away. So this goes on trying, until the place is started again or is
+// another's.
+void Archiver::leave_stop_mark(const std::string& place, Done<> tried) {
+  const Result<Place> opened = open(place);
+  if (!opened) return tried(std::unexpected(opened.error()));
+  const auto work = [own = context_.cluster.catalog()->cluster, epoch = context_.bus.epochs().now()](
+                        ObjectStore& store) { return mark_stopped(store, own, epoch); };
+  opened->run(context_.env, work, [this, place, tried = std::move(tried)](const Result<>& marked) mutable {
+    tried(marked);
+    if (marked || marked.error().code == Code::conflict) return;
+    context_.env.loop.start_timer(kMarkRetryPause, [this, place] {
+      if (context_.cluster.catalog()->archive != place) leave_stop_mark(place, [](const Result<>& /*marked*/) {});
+    });
+  });
 }
 
 void Archiver::end_writer(const Error& cause) {
@@ -236,9 +251,26 @@ void Archiver::watch_writer() {
   const Connection& connection = writer_->connection();
   if (connection.ending()) return give_up(Error(*connection.ending()));
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", Place::kHangs});
+  if (head) hold_logs(*head);
   const bool may_recur = ousted_ > 0 || writer_->is_dropping();
   if (head && (!may_recur || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
   if (connection.silence() > kNotableLag / 2) report_.trouble = Place::kHangs;
+}
+
+// The nodes keep their logs for a reader that is at work, and slow a load for it. On a slow link one round takes longer
+// than they wait for the next.
+void Archiver::hold_logs(const Head& head) {
+  const Connection& connection = writer_->connection();
+  const Instant now = context_.env.loop.now();
+  const std::uint64_t moved_bytes = connection.moved_bytes();
+  if (round_.after != head.written || moved_bytes < round_.moved_before_bytes)
+    round_ = {head.written, moved_bytes, now + kHoldInterval};
+  const bool is_at_work = moved_bytes - round_.moved_before_bytes >= kLeastOfASlowRound;
+  if (!is_at_work || now < round_.hold_at) return;
+  round_.hold_at = now + kHoldInterval;
+  std::vector<LogCursor> cursors;
+  for (const std::optional<LogIndex> logged : head.logged) cursors.push_back({GroupId(cursors.size()), logged});
+  if (!cursors.empty()) read_logs(context_, cursors, Epoch(), [](const Reading& /*nothing*/) {});
 }
 
 // Only the keeper uses the place, so a wrong key or a missing mount would otherwise show at a failover.

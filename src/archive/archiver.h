@@ -32,6 +32,8 @@ class Archiver {
   void tick();
   void begin_writer();
   void watch_writer();
+  void hold_logs(const Head& head);
+  void leave_stop_mark(const std::string& place, Done<> tried);
   void check_successors();
   void give_up(const Error& cause);
   void export_lag() const;
@@ -50,6 +52,12 @@ class Archiver {
   std::unique_ptr<Handover> handover_;
   Instant retry_at_;
   Instant check_at_;
+  // Of the round that follows the head of this epoch.
+  struct Round {
+    Epoch after;
+    std::uint64_t moved_before_bytes = 0;
+    Instant hold_at;
+  } round_;
   unsigned ousted_ = 0;           // Writers in a row that have ended for another.
   bool head_may_be_late_ = true;  // That of a writer which has ended.
   ArchiveReport report_;

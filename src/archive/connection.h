@@ -39,6 +39,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void end(const Error& cause) { ending_ = ending_.value_or(cause); }
   const std::optional<Error>& ending() const { return ending_; }
+  std::uint64_t moved_bytes() const { return place_.moved_bytes(); }
+  // As of the last call of silence().
+  Instant moved_at() const { return moved_at_; }
   // For how long the store has owed an answer, and has neither given nor taken a byte. Ask it often.
   Duration silence() const {
     const Instant now = env_.loop.now();

@@ -24,8 +24,8 @@ replica::ReadMark& mark_of(replica::Replica& replica, const LogCursor& cursor) {
 }
 
 // A reader is at work if it has moved on, or has all that its last read offered. One that cannot store what it reads is
-// not.
-void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, Instant now) {
+// not. One that is still storing says so by asking for nothing.
+void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, bool asks_nothing, Instant now) {
   std::vector<replica::ReadMark*> read;
   bool has_moved = false;
   bool has_all = true;
@@ -36,7 +36,7 @@ void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors,
     has_moved = has_moved || cursor.after > mark->after;
     has_all = has_all && cursor.after >= mark->through;
   }
-  if (!has_moved && !has_all) return;
+  if (!has_moved && !has_all && !asks_nothing) return;
   for (replica::ReadMark* mark : read) mark->until = now + kLongestRound;
 }
 
@@ -101,7 +101,7 @@ Result<LogPage> fill(const replica::Store& store, Result<Draft> drafted, Epoch t
 
 void Replicas::read_logs(const std::vector<LogCursor>& cursors, Epoch through, std::uint64_t most_bytes,
                          Fn<void(std::vector<Result<LogPage>>)> done) {
-  note_reader(parts_->groups, cursors, parts_->env.loop.now());
+  note_reader(parts_->groups, cursors, /*asks_nothing=*/through == Epoch(), parts_->env.loop.now());
   // The oldest entries go first, or a busy group would keep the reader from the others until the log is cut.
   std::multimap<std::uint64_t, std::size_t> by_age;
   for (const LogCursor& cursor : cursors)

@@ -12,6 +12,8 @@ class SlowLink:
         self.bytes_a_second: float = float("inf")  # Of all its connections together.
         self.is_up = threading.Event()  # Otherwise bytes wait.
         self.is_up.set()
+        self.request_delay_s = 0.0
+        self.breaks_at_bytes = float("inf")  # Once that much has been fetched, every connection breaks when it is used.
         self.fetched_bytes = 0
         self.requests: list[bytes] = []
         self._port = int(url.rpartition(":")[2])
@@ -48,6 +50,10 @@ class SlowLink:
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 self.is_up.wait()
+                if self.fetched_bytes >= self.breaks_at_bytes:
+                    break
+                if data.startswith((b"GET ", b"PUT ")):
+                    time.sleep(self.request_delay_s)
                 with self._wire:
                     time.sleep(len(data) / self.bytes_a_second)
                     self.fetched_bytes += len(data) if is_answer else 0

@@ -15,7 +15,7 @@ constexpr Duration kPollGap = 250ms;
 // A successor reads this much of the archive again. Each note is a version of the catalog, which every node stores.
 constexpr Duration kLongestUnnoted = 15s;
 constexpr Duration kFenceTimeout = 2s;
-constexpr Duration kMarkRetryPause = 1s;
+constexpr Duration kRetryPause = 1s;
 
 Bytes last_step_of(GroupId group, const std::vector<PutTable>& tables) {
   Bytes last;
@@ -126,12 +126,19 @@ void Follower::read() {
   if (is_ending_) return;
   const auto work = [label = stored().label, whole = position_.cursor, next = stretch_.next, backlog = backlog_,
                      level = context_.env.level.load(), wants_marks = stored().awaits_primary](ObjectStore& store) {
-    return read_stretch(store, label, whole, next, *backlog, level, wants_marks);
+    return Result<Result<Stretch>>(std::in_place,
+                                   read_stretch(store, label, whole, next, *backlog, level, wants_marks));
   };
   Loop& loop = context_.env.loop;
   connection_->run(work, [this, &loop, began = loop.now(), began_us = loop.wall_us(),
-                          is_asked = is_being_promoted(stored())](Stretch found) {
-    stretch_ = std::move(found);
+                          is_asked = is_being_promoted(stored())](Result<Stretch> found) {
+    if (!found) {
+      const bool has_backlog = stretch_.next.segment != position_.cursor.segment;
+      if (!has_backlog || !is_of_link(found.error())) return connection_->end(found.error());
+      failure_ = found.error();
+      return read_after(kRetryPause);
+    }
+    stretch_ = *std::move(found);
     if (!stretch_.new_base) promotion_.note_head(stretch_, began, loop.now(), is_asked);
     if (stretch_.end) stretch_.end->cursor.time_us = time_of(stretch_, began_us);
     pass_fence();
@@ -257,7 +264,7 @@ void Follower::ask_to_stop() {
   connection_->run(work, [this](const Result<>& asked) {
     awaited_ = asked ? "" : asked.error().detail;
     if (asked) promotion_.note_mark(context_.env.loop.now());
-    read_after(asked ? kPollGap : kMarkRetryPause);
+    read_after(asked ? kPollGap : kRetryPause);
   });
 }
 

@@ -7,8 +7,8 @@
 namespace th::archive {
 
 // Does a standby's work on the catalog's leader: it fills the groups, takes one cut after another, and ends the standby
-// at its promotion. It goes on from what the catalog and the groups have, so after any error it ends, and a new one
-// takes its place. Loop thread only.
+// at its promotion. It goes on from what the catalog and the groups have, so after an error it ends, and a new one
+// takes its place. Only a reading that has a backlog to lose is repeated. Loop thread only.
 class Follower {
  public:
   // `on_cut` gets each time that the standby reaches.
@@ -19,6 +19,8 @@ class Follower {
   void promote();
 
   const Connection& connection() const { return *connection_; }
+  // Of a reading that it repeats. Each is given once.
+  std::optional<Error> take_failure() { return std::exchange(failure_, std::nullopt); }
   std::string trouble() const { return sender_.trouble().empty() ? awaited_ : sender_.trouble(); }
   // Whether the catalog or some groups have a part of a cut.
   bool is_changing() const { return is_changing_; }
@@ -62,6 +64,7 @@ class Follower {
   Stretch stretch_;            // The last that was read.
   Epoch dated_;                // The last point that was given a time.
   std::int64_t dated_us_ = 0;  // When the reading began that found it.
+  std::optional<Error> failure_;
   Promotion promotion_;
   std::string awaited_;  // By the promotion.
   bool has_caught_up_ = false;

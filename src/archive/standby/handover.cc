@@ -7,32 +7,34 @@ namespace {
 
 constexpr Duration kLookInterval = 1s;
 
-Result<std::optional<Successor>> find_successor(ObjectStore& store, ClusterId own) {
-  const Result<Successor> found = read<Successor>(store, kSuccessorName);
-  if (!found || found->label != TH_TRY(read_own_label(store, own)).id) return std::nullopt;
-  return *found;
-}
-
 }  // namespace
 
 Handover::Handover(Context context, Place place)
     : context_(context),
       connection_(std::make_shared<Connection>(context.env, std::move(place))),
       sender_(context, connection_) {
-  look();
+  connection_->run(
+      [own = context.cluster.catalog()->cluster](ObjectStore& store) { return read_own_label(store, own); },
+      [this](const Label& label) { look(label.id); });
 }
 
-void Handover::look() {
-  connection_->run(
-      [own = context_.cluster.catalog()->cluster](ObjectStore& store) { return find_successor(store, own); },
-      [this](std::optional<Successor> found) {
-        if (!found) return void(context_.env.loop.start_timer(kLookInterval, connection_->guard([this] { look(); })));
-        log::warn("the standby of this cluster is being promoted, so this one refuses all work from now on");
-        context_.cluster.change(HandOver{},
-                                connection_->guard([this, label = found->label](const Result<Unheard>& changed) {
-                                  changed ? seal(label) : connection_->end(changed.error());
-                                }));
-      });
+// The standby takes a long silence for death, so the answer to its mark takes only this request and one more.
+void Handover::look(std::uint64_t label) {
+  const auto is_asked = [label](ObjectStore& store) -> Result<bool> {
+    const Result<Successor> found = read<Successor>(store, kSuccessorName);
+    return found && found->label == label;
+  };
+  Loop& loop = context_.env.loop;
+  connection_->run(is_asked, [this, label, &loop, next = loop.now() + kLookInterval](bool asked) {
+    if (!asked) {
+      loop.start_timer(std::max<Duration>(next - loop.now(), 0us), connection_->guard([this, label] { look(label); }));
+      return;
+    }
+    log::warn("the standby of this cluster is being promoted, so this one refuses all work from now on");
+    context_.cluster.change(HandOver{}, connection_->guard([this, label](const Result<Unheard>& changed) {
+      changed ? seal(label) : connection_->end(changed.error());
+    }));
+  });
 }
 
 // Nodes that have not heard may still send writes and results. The answers bring the epochs of the groups' leaders.

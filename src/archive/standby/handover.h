@@ -15,7 +15,7 @@ class Handover {
   bool has_failed() const { return connection_->ending().has_value(); }
 
  private:
-  void look();
+  void look(std::uint64_t label);
   void seal(std::uint64_t label);
 
   Context context_;

@@ -47,6 +47,8 @@ Result<BeginStandby> inspect(ObjectStore& store, const std::string& place, const
   return BeginStandby{place, label.id, label.cluster, primary.partitions};
 }
 
+bool may_do_without_archive(const Standby& standby) { return is_being_promoted(standby) && !standby.awaits_primary; }
+
 bool has_work(const Catalog& catalog) { return catalog.is_standby() || owes_purge(catalog); }
 
 }  // namespace
@@ -118,10 +120,14 @@ void StandbyKeeper::tick() {
   if (std::exchange(term_, term) != term) {
     follower_.reset();
     trouble_.clear();
-    held_since_.reset();
+    failed_at_.reset();
     retry_at_ = purge_at_ = now;
   }
   if (!catalog->is_standby()) follower_.reset();
+  if (catalog->is_standby() && !may_do_without_archive(*catalog->standby)) {
+    unasked_at_ = now;
+    failed_at_.reset();
+  }
   if (follower_) watch_follower();
   if (leads && catalog->is_standby() && !follower_ && now >= retry_at_) {
     follower_ = std::make_unique<Follower>(context_, deployer_, open_(catalog->standby->place),
@@ -141,19 +147,24 @@ void StandbyKeeper::watch_follower() {
   std::optional<Error> ending = connection.ending();
   if (connection.silence() > kLongestSilence) ending = {Code::io, "io", Place::kHangs};
   if (follower_->is_outdated()) return follower_.reset();
-  if (!ending) return;
-  if (trouble_ != ending->detail) log::warn("the standby is held up: {}", ending->detail);
-  trouble_ = ending->detail;
+  const std::optional<Error> failure = ending ? ending : follower_->take_failure();
+  if (!failure) return;
+  if (trouble_ != failure->detail) log::warn("the standby is held up: {}", failure->detail);
+  trouble_ = failure->detail;
   const Instant now = context_.env.loop.now();
-  held_since_ = held_since_.value_or(now);
-  held_for_ = now - *held_since_;
+  if (may_do_without_archive(*context_.cluster.catalog()->standby)) {
+    // The time in which a link carried bytes before it broke is no part of its failure.
+    const Instant since = std::max(retry_at_, is_of_link(*failure) ? connection.moved_at() : Instant());
+    held_for_ = failed_at_ ? held_for_ + kRetryPause + (now - since) : 0us;
+    failed_at_ = now;
+  }
   retry_at_ = now + kRetryPause;
-  follower_.reset();
+  if (ending) follower_.reset();
 }
 
 void StandbyKeeper::spread_time(std::int64_t time_us) {
   trouble_.clear();
-  held_since_.reset();
+  failed_at_.reset();
   const Catalog& catalog = *context_.cluster.catalog();
   context_.cluster.note_standby_time(catalog.version, time_us);
   for (const NodeId node : catalog.current_nodes()) {
@@ -163,9 +174,9 @@ void StandbyKeeper::spread_time(std::int64_t time_us) {
 
 bool StandbyKeeper::gives_up_on_archive() const {
   const Standby& standby = *context_.cluster.catalog()->standby;
-  if (!is_being_promoted(standby) || standby.awaits_primary || standby.stage < Stage::following) return false;
-  if (follower_->is_changing()) return false;
-  return (held_since_ && held_for_ >= kPatienceWithout) || follower_->connection().silence() >= kPatienceWithout;
+  if (!may_do_without_archive(standby) || standby.stage < Stage::following || follower_->is_changing()) return false;
+  const Duration silence = std::min(follower_->connection().silence(), context_.env.loop.now() - unasked_at_);
+  return (failed_at_ && held_for_ >= kPatienceWithout) || silence >= kPatienceWithout;
 }
 
 // The logs of this cluster have the deleted rows, also if it has been filled again since.

@@ -38,8 +38,10 @@ class StandbyKeeper {
   std::unique_ptr<Follower> follower_;
   Instant retry_at_;
   std::string trouble_;
-  std::optional<Instant> held_since_;  // The first failure since the last cut,
-  Duration held_for_{};                // and the time from that to the latest.
+  // Of a promotion without the archive, since its last cut: the latest failure, and the time that failures have taken.
+  std::optional<Instant> failed_at_;
+  Duration held_for_{};
+  Instant unasked_at_;  // No such promotion had been asked for then.
   bool is_purging_ = false;
   Instant purge_at_;
   std::string purge_trouble_;

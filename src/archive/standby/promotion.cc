@@ -3,8 +3,8 @@
 namespace th::archive {
 namespace {
 
-// A primary that is alive writes its archive within this time, also across a failover, unless its link is slow.
-constexpr Duration kLeastSilence = 8s;
+// A primary that is alive answers the mark within this time: across a failover, or with two requests of 6 s each.
+constexpr Duration kLeastSilence = 15s;
 constexpr Duration kMostSilence = 60s;
 constexpr Duration kPauseCountsFor = 10min;
 

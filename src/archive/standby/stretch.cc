@@ -75,9 +75,15 @@ Result<Stretch> read_stretch(ObjectStore& store, std::uint64_t label, const Stan
   const Result<> read = read_segments(store, head, route.span, backlog, stretch);
   const std::optional<Span> later = later_span(head, next.base);
   if (!stretch.end && is_lost(read) && later && later->first_segment > route.segment) return Stretch{.new_base = later};
-  if (!stretch.end) TH_TRY(read);
+  const bool goes_on = !read && is_of_link(read.error()) && stretch.next.segment > route.segment;
+  if (!stretch.end && !goes_on) TH_TRY(read);
   stretch.is_latest = stretch.next.segment == route.span.end_segment && route.span.base == head.spans.back().base;
-  if (wants_marks && stretch.is_latest) stretch.marks = TH_TRY(read_marks(store, label, head));
+  if (!wants_marks || !stretch.is_latest) return stretch;
+  // An error would hide what the backlog has got. Without its marks the stretch is not the latest.
+  const Result<Marks> marks = read_marks(store, label, head);
+  if (!marks && stretch.next.segment == route.segment) return std::unexpected(marks.error());
+  stretch.is_latest = marks.has_value();
+  stretch.marks = marks.value_or(Marks());
   return stretch;
 }
 

@@ -30,6 +30,9 @@ Result<Head> read_followed_head(ObjectStore& store, std::uint64_t label);
 Result<Stretch> read_stretch(ObjectStore& store, std::uint64_t label, const StandbyCursor& whole, StandbyCursor next,
                              Backlog& backlog, Level level, bool wants_marks);
 
+// Whether the same reading may succeed in a moment.
+inline bool is_of_link(const Error& error) { return error.code == Code::io || error.code == Code::unavailable; }
+
 Result<> check_level_of(const Catalog& primary, Level level);
 
 }  // namespace th::archive

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "os/disk/posix_files.h"
 #include "os/store/s3_store.h"
@@ -12,13 +13,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t kPieceBytes = 256UZ << 10;  // A slow share gives one in a second or two.
+
 class LocalStore final : public ExternalStore {
  public:
   explicit LocalStore(fs::path path) : path_(std::move(path)) {}
 
   Result<> create() override { return PosixFiles(path_.parent_path()).make_folder(path_.filename()); }
-  Result<Bytes> get(const std::string& name) override { return folder_.get(name); }
-  Result<> put(const std::string& name, std::string_view bytes) override { return folder_.put(name, bytes); }
+  std::uint64_t moved_bytes() const override { return read_bytes_; }
+
+  Result<Bytes> get(const std::string& name) override {
+    const std::shared_ptr<File> file = TH_TRY(open(name));
+    Bytes bytes(TH_TRY(file->size()), '\0');
+    for (std::size_t at = 0; at < bytes.size(); at += kPieceBytes) {
+      const std::span<char> piece = std::span(bytes).subspan(at, std::min(kPieceBytes, bytes.size() - at));
+      TH_TRY(file->read(at, piece));
+      if (running_puts_ == 0) read_bytes_ += piece.size();  // Reads must not hide a put that hangs.
+    }
+    return bytes;
+  }
+
+  Result<> put(const std::string& name, std::string_view bytes) override {
+    ++running_puts_;
+    Result<> stored = folder_.put(name, bytes);
+    --running_puts_;
+    return stored;
+  }
+
   Result<std::vector<std::string>> list(const std::string& folder) override { return folder_.list(folder); }
   Result<> remove(const std::string& name) override { return folder_.remove(name); }
   Result<> remove_unfinished(const std::string& folder, const Choice& is_old) override {
@@ -57,6 +78,8 @@ class LocalStore final : public ExternalStore {
   const fs::path path_;
   PosixFiles files_{path_};
   FolderStore folder_{files_};
+  std::atomic<std::uint64_t> read_bytes_ = 0;
+  std::atomic<unsigned> running_puts_ = 0;
 };
 
 }  // namespace

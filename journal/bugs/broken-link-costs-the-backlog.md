@@ -1,0 +1,17 @@
+# Each outage of the link throws a standby's backlog away
+
+**Status:** Fixed
+
+**Found by:** the tester of the fixes of the standby.
+
+**How it showed:** With 12 s of broken connections after every 30 s, a standby read 95 MB for a load of 50, and had no row.
+
+**Cause:** Any failed read ended the follower, and the backlog with it.
+
+**Fix:** A follower that has a backlog repeats a reading that the link has failed, from the last whole segment. A minute without any answer still ends it.
+
+**Test:** `test_a_link_that_breaks_does_not_cost_the_backlog` in `tests/archive/test_bad_links.py`.
+
+**Cost:** None.
+
+**What failed:** Nothing.

@@ -1,0 +1,161 @@
+"""A standby and an archive bear with links that are slow, or that break and come back."""
+
+import contextlib
+import random
+import shutil
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from archives import WIDER
+from conftest import StartCluster
+from harness import eventually
+from object_server import ObjectServer
+from slow_link import SlowLink
+from test_archive_ownership import adopted
+from test_promotion import MB, FarSites
+from test_standby import Sites, await_current, note, numbers
+
+NEVER = float("inf")
+PACED_READS = r"""
+#define _GNU_SOURCE
+#include <stdio.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread(int fd, void* to, size_t size, off_t at) {
+  char link[64], path[512] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/archive/logs/")) usleep(size * 2);
+  return syscall(SYS_pread64, fd, to, size, at);
+}
+ssize_t pread64(int fd, void* to, size_t size, off_t at) { return pread(fd, to, size, at); }
+"""
+
+
+@pytest.fixture
+def sites(start_cluster: StartCluster, s3: ObjectServer, tmp_path: Path) -> Iterator[FarSites]:
+    with contextlib.ExitStack() as stack:
+        yield FarSites(start_cluster, s3, tmp_path, stack)
+
+
+def await_failure(sites: FarSites) -> None:
+    eventually(lambda: "held up: cannot GET" in sites.standby.log(1), "the standby to give up a request")
+
+
+def test_an_earlier_outage_does_not_cut_a_promotion_short(sites):
+    sites.far.breaks_at_bytes = 0
+    await_failure(sites)
+    sites.write(6 * MB, key=1)
+    sites.await_archive()
+    sites.primary.kill(1)
+    time.sleep(15)  # The length of the outage.
+    sites.far.bytes_a_second = MB
+    before, sites.far.breaks_at_bytes = sites.far.fetched_bytes, NEVER
+    eventually(lambda: sites.far.fetched_bytes > before + MB / 2, "the link to be in use")
+    sites.standby.cli("promote", "--without-archive")
+    assert numbers(sites.standby) == sites.notes
+
+
+def test_a_link_that_breaks_does_not_cost_the_backlog(sites):
+    sites.standby.down()
+    sites.near.is_up.clear()
+    for _ in range(12):
+        sites.write(4 * MB)
+    sites.near.is_up.set()
+    sites.await_archive()
+    sites.far.fetched_bytes, sites.far.breaks_at_bytes = 0, 45 * MB
+    sites.far.bytes_a_second = 20 * MB
+    sites.standby.up()
+    await_failure(sites)
+    sites.far.breaks_at_bytes = NEVER
+    await_current(sites.standby)
+    assert numbers(sites.standby) == sites.notes
+    assert sites.far.fetched_bytes < 85 * MB
+
+
+def test_a_slow_folder_is_not_taken_for_a_silent_one(start_cluster, tmp_path):
+    both = Sites(start_cluster, tmp_path, schema=WIDER)
+    both.standby.down()
+    draw = random.Random(1)
+    both.primary.insert("notes", [note(n, key=1, extra=draw.randbytes(2000).hex()) for n in range(100, 1600)])
+    both.primary.cli("archive", "start", both.archive)
+    both.primary.kill(1)
+    library = tmp_path / "paced.so"
+    subprocess.run(
+        ["clang-19", "-shared", "-fPIC", "-o", library, "-xc", "-"], input=PACED_READS, text=True, check=True
+    )
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        both.standby.up()
+    both.standby.cli("promote", "--without-archive")
+    assert numbers(both.standby) == set(range(1600))
+
+
+def test_a_planned_switch_hears_a_primary_whose_link_has_just_become_congested(sites, s3):
+    sites.near.request_delay_s = 4
+    sites.write(0)
+    sites.standby.retrying("POST", "/v1/standby/promotion").ok()
+    eventually(lambda: s3.files().get_file_info(f"{sites.place[5:]}/handed-over").is_file, "the primary's answer")
+    sites.near.request_delay_s = 0
+    sites.switch()
+
+
+def test_the_logs_are_kept_through_a_round_that_takes_long(start_cluster, s3, monkeypatch):
+    with SlowLink(s3.environment["AWS_ENDPOINT_URL_S3"]) as link:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", link.url)
+        cluster = start_cluster(nodes=1, partitions=1, limits={"log_keep_bytes": "8MiB", "log_segment_bytes": "1MiB"})
+        cluster.create_table("notes", WIDER)
+        cluster.cli("archive", "start", place := s3.place())
+        link.bytes_a_second = MB / 5
+        rows = [note(n, extra="x" * 4000) for n in range(1000)]
+        cluster.insert("notes", rows)
+        time.sleep(12)  # Of the 20 s that this round takes.
+        for version in range(1, 9):
+            cluster.insert("notes", [{**row, "n": row["n"] + 1000 * version} for row in rows])
+        time.sleep(3)
+        link.bytes_a_second = NEVER
+        cluster.cli("archive", "start", place)
+        assert "the archive has lost" not in cluster.log(1)
+
+
+def abandon_in_an_outage(both: Sites) -> Path:
+    both.archive.rename(away := both.archive.with_name("away"))
+    both.primary.cli("archive", "stop", "--abandon")
+    return away
+
+
+def test_an_archive_that_was_stopped_in_an_outage_says_so_when_it_is_back(start_cluster, tmp_path):
+    both = Sites(start_cluster, tmp_path)
+    abandon_in_an_outage(both).rename(both.archive)
+    eventually((both.archive / "stopped").exists, "the mark")
+    assert "has stopped this archive" in both.standby.cli("promote", check=False).stderr
+
+
+@pytest.mark.xfail(reason="only the memory of one node owes the mark", raises=AssertionError, strict=True)
+def test_the_mark_of_a_stop_outlasts_a_restart(start_cluster, tmp_path):
+    both = Sites(start_cluster, tmp_path)
+    away = abandon_in_an_outage(both)
+    both.primary.down()
+    away.rename(both.archive)
+    both.primary.up()
+    assert "has stopped this archive" in both.standby.cli("promote", check=False).stderr
+
+
+@pytest.mark.xfail(reason="a paused archive looks like a dead primary", raises=AssertionError, strict=True)
+def test_a_paused_archive_leaves_one_primary(start_cluster, tmp_path):
+    both = Sites(start_cluster, tmp_path)
+    both.primary.down()
+    shutil.copytree(both.primary.dir, tmp_path / "moved")
+    with adopted(tmp_path / "moved") as moved:
+        moved.insert("notes", [note(100)])
+        assert both.standby.cli("promote", check=False).returncode != 0 or 100 in numbers(both.standby)
+
+
+@pytest.mark.xfail(reason="a primary that is too slow looks dead", raises=AssertionError, strict=True)
+def test_a_planned_switch_outwaits_any_congestion(sites):
+    sites.near.is_up.clear()
+    sites.write(0)
+    assert sites.standby.cli("promote", check=False).returncode != 0 or numbers(sites.standby) == sites.notes
