@@ -8,10 +8,10 @@
 
 **Cause:** Any failed read ended the follower, and the backlog with it.
 
-**Fix:** A follower that has a backlog repeats a reading that the link has failed, from the last whole segment. A minute without any answer still ends it.
+**Fix:** A follower repeats a reading that the link has failed, from the last whole segment, and then reads one segment at a time up to the next point. A minute without any answer still ends it.
 
 **Test:** `test_a_link_that_breaks_does_not_cost_the_backlog` in `tests/archive/test_bad_links.py`.
 
 **Cost:** None.
 
-**What failed:** Nothing.
+**What failed:** To keep the backlog and no more. Sixteen segments shared the link, so none was whole when it broke again.

@@ -125,24 +125,32 @@ void Follower::fill(const Span& span) {
 void Follower::read() {
   if (is_ending_) return;
   const auto work = [label = stored().label, whole = position_.cursor, next = stretch_.next, backlog = backlog_,
-                     level = context_.env.level.load(), wants_marks = stored().awaits_primary](ObjectStore& store) {
+                     level = context_.env.level.load(), wants_marks = stored().awaits_primary,
+                     at_once = reads_at_once_](ObjectStore& store) {
     return Result<Result<Stretch>>(std::in_place,
-                                   read_stretch(store, label, whole, next, *backlog, level, wants_marks));
+                                   read_stretch(store, label, whole, next, *backlog, level, wants_marks, at_once));
   };
   Loop& loop = context_.env.loop;
   connection_->run(work, [this, &loop, began = loop.now(), began_us = loop.wall_us(),
                           is_asked = is_being_promoted(stored())](Result<Stretch> found) {
-    if (!found) {
-      const bool has_backlog = stretch_.next.segment != position_.cursor.segment;
-      if (!has_backlog || !is_of_link(found.error())) return connection_->end(found.error());
-      failure_ = found.error();
-      return read_after(kRetryPause);
-    }
+    if (!found) return read_again(found.error());
+    if (found->end) reads_at_once_ = ObjectStore::kReadsAtOnce;
     stretch_ = *std::move(found);
     if (!stretch_.new_base) promotion_.note_head(stretch_, began, loop.now(), is_asked);
     if (stretch_.end) stretch_.end->cursor.time_us = time_of(stretch_, began_us);
     pass_fence();
   });
+}
+
+// The backlog may have taken longer to read than the link stays up. So may many segments that share it. A store that
+// has never given a byte is opened anew.
+void Follower::read_again(const Error& cause) {
+  if (!is_of_link(cause) || connection_->moved_bytes() == 0) return connection_->end(cause);
+  failure_ = cause;
+  reads_at_once_ = 1;
+  has_caught_up_ = false;
+  promotion_ = {};  // The primary may have had the same outage, which is no silence of its own.
+  read_after(kRetryPause);
 }
 
 // It keeps trying, as the backlog may have taken long to read. The keeper ends a follower whose term is over.

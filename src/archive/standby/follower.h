@@ -8,7 +8,7 @@ namespace th::archive {
 
 // Does a standby's work on the catalog's leader: it fills the groups, takes one cut after another, and ends the standby
 // at its promotion. It goes on from what the catalog and the groups have, so after an error it ends, and a new one
-// takes its place. Only a reading that has a backlog to lose is repeated. Loop thread only.
+// takes its place. Only a reading whose link has broken is repeated. Loop thread only.
 class Follower {
  public:
   // `on_cut` gets each time that the standby reaches.
@@ -36,6 +36,7 @@ class Follower {
   void choose_base();
   void fill(const Span& span);
   void read();
+  void read_again(const Error& cause);
   void pass_fence();
   void compile(std::shared_ptr<const Catalog> primary, Task then);
   std::int64_t time_of(const Stretch& stretch, std::int64_t read_us);
@@ -65,6 +66,7 @@ class Follower {
   Epoch dated_;                // The last point that was given a time.
   std::int64_t dated_us_ = 0;  // When the reading began that found it.
   std::optional<Error> failure_;
+  std::size_t reads_at_once_ = ObjectStore::kReadsAtOnce;
   Promotion promotion_;
   std::string awaited_;  // By the promotion.
   bool has_caught_up_ = false;

@@ -17,7 +17,8 @@ Result<Route> find_route(ObjectStore& store, const Head& head, StandbyCursor& cu
   return choose_route(head, cursor);
 }
 
-Result<> read_segments(ObjectStore& store, const Head& head, const Span& span, Backlog& backlog, Stretch& stretch) {
+Result<> read_segments(ObjectStore& store, const Head& head, const Span& span, std::size_t reads_at_once,
+                       Backlog& backlog, Stretch& stretch) {
   StandbyCursor& cursor = stretch.next;
   const auto reach = [&](Point point) {
     backlog.note_point();
@@ -26,7 +27,7 @@ Result<> read_segments(ObjectStore& store, const Head& head, const Span& span, B
   const std::uint64_t end = std::min(span.end_segment, cursor.segment + kMostSegments);
   for (std::uint64_t size_bytes = 0; cursor.segment < end && size_bytes < kMostBytes;) {
     std::vector<std::string> names;
-    for (std::uint64_t at = cursor.segment; at < end && names.size() < ObjectStore::kReadsAtOnce; ++at)
+    for (std::uint64_t at = cursor.segment; at < end && names.size() < reads_at_once; ++at)
       names.push_back(head.segment_name(at));
     SegmentReader reader(store, names);
     for (std::size_t left = names.size(); left > 0; --left) {
@@ -59,7 +60,7 @@ Result<Head> read_followed_head(ObjectStore& store, std::uint64_t label) {
 }
 
 Result<Stretch> read_stretch(ObjectStore& store, std::uint64_t label, const StandbyCursor& whole, StandbyCursor next,
-                             Backlog& backlog, Level level, bool wants_marks) {
+                             Backlog& backlog, Level level, bool wants_marks, std::size_t reads_at_once) {
   const Head head = TH_TRY(read_followed_head(store, label));
   // What a deposed writer has stored may lead beyond the next point of its successor.
   if (next.segment != whole.segment && next.writer != writer_of(head, next.segment - 1)) {
@@ -72,7 +73,7 @@ Result<Stretch> read_stretch(ObjectStore& store, std::uint64_t label, const Stan
   next.span.set(level, route.span.base);
   Stretch stretch{.next = next, .written = head.written, .latest = head.spans.back().until.epoch};
   // What lies before a damaged segment is still of use.
-  const Result<> read = read_segments(store, head, route.span, backlog, stretch);
+  const Result<> read = read_segments(store, head, route.span, reads_at_once, backlog, stretch);
   const std::optional<Span> later = later_span(head, next.base);
   if (!stretch.end && is_lost(read) && later && later->first_segment > route.segment) return Stretch{.new_base = later};
   const bool goes_on = !read && is_of_link(read.error()) && stretch.next.segment > route.segment;

@@ -28,7 +28,7 @@ Result<Head> read_followed_head(ObjectStore& store, std::uint64_t label);
 // Adds a bounded number of segments to the backlog, and passes over none. The backlog has those from `whole` to `next`.
 // `level` is the standby's.
 Result<Stretch> read_stretch(ObjectStore& store, std::uint64_t label, const StandbyCursor& whole, StandbyCursor next,
-                             Backlog& backlog, Level level, bool wants_marks);
+                             Backlog& backlog, Level level, bool wants_marks, std::size_t reads_at_once);
 
 // Whether the same reading may succeed in a moment.
 inline bool is_of_link(const Error& error) { return error.code == Code::io || error.code == Code::unavailable; }
