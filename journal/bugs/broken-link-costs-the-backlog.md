@@ -1,6 +1,6 @@
 # Each outage of the link throws a standby's backlog away
 
-**Status:** Fixed
+**Status:** Partly fixed. Open for S3 if each outage ends before a request gives up, as all sixteen then start over together.
 
 **Found by:** the tester of the fixes of the standby.
 
