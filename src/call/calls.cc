@@ -298,7 +298,7 @@ void Calls::on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& repl
   if (reply) router_.note_answer(way);
   if (reply) live_leaders_.note_answer(way.to);
   if (auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr)
-    return on_outcome(number, pending, std::move(*outcome));
+    return on_outcome(number, pending, way.to, std::move(*outcome));
   const GroupId group = pending.message.group;
   if (reply) router_.learn(group, std::get<LeaderHint>(*reply));
   if (reply) pending.trail.remove(way.to);
@@ -315,13 +315,16 @@ void Calls::on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& repl
   }
 }
 
-void Calls::on_outcome(Number number, Pending& pending, CallOutcome&& outcome) {
+void Calls::on_outcome(Number number, Pending& pending, NodeId from, CallOutcome&& outcome) {
   abandon_tries(pending);
+  // A coordinator that leads again may still hold the rows of an earlier run, and under the same id.
+  if (pending.assembly && pending.assembly->call && from != pending.assembly->holder)
+    outcome.result = fail(Code::unavailable, "no_leader", "node {} holds another answer", from);
   if (pending.assembly) return add_piece(number, pending, std::move(outcome.result));
   if (outcome.route.empty()) outcome.route = pending.route;
   if (pending.is_call && !outcome.result && outcome.result.error().reason == "overloaded")
     return hold_refusal(number, pending, std::move(outcome));
-  if (outcome.result && outcome.result->pieces) return begin_assembly(number, pending, std::move(outcome));
+  if (outcome.result && outcome.result->pieces) return begin_assembly(number, pending, from, std::move(outcome));
   finish(number, std::move(outcome));
 }
 
@@ -335,8 +338,8 @@ void Calls::hold_refusal(Number number, Pending& pending, CallOutcome refusal) {
       [this, number, refusal = std::move(refusal)]() mutable { finish(number, std::move(refusal)); });
 }
 
-void Calls::begin_assembly(Number number, Pending& pending, CallOutcome outcome) {
-  pending.assembly = std::make_unique<Assembly>(std::move(outcome));
+void Calls::begin_assembly(Number number, Pending& pending, NodeId from, CallOutcome outcome) {
+  pending.assembly = std::make_unique<Assembly>(std::move(outcome), from);
   Assembly& assembly = *pending.assembly;
   StoredResult& result = *assembly.outcome.result;
   pending.may_linger |= *assembly.outcome.is_held;

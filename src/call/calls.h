@@ -45,6 +45,7 @@ class Calls {
   // An outcome whose body is being read in pieces.
   struct Assembly {
     CallOutcome outcome;
+    NodeId holder;
     std::optional<StartCall> call;  // If the body is only held, and so may be lost with its coordinator.
     MemoryAccount::Lease lease;
     std::uint32_t pieces = 0;  // That have come.
@@ -98,9 +99,9 @@ class Calls {
   void set_asked(Pending& pending, Way way);
   void ask_own_coordinator(Number number, Pending& pending);
   void on_reply(Number number, Way way, Result<ToCoordinator::Reply>&& reply);
-  void on_outcome(Number number, Pending& pending, CallOutcome&& outcome);
+  void on_outcome(Number number, Pending& pending, NodeId from, CallOutcome&& outcome);
   void hold_refusal(Number number, Pending& pending, CallOutcome refusal);
-  void begin_assembly(Number number, Pending& pending, CallOutcome outcome);
+  void begin_assembly(Number number, Pending& pending, NodeId from, CallOutcome outcome);
   void add_piece(Number number, Pending& pending, Result<StoredResult> piece);
   void ask_for_piece(Number number, Pending& pending);
   void watch();

@@ -94,6 +94,42 @@ TEST_P(Listing, WhoseCoordinatorEndsAmidItsPiecesRunsAgain) {
   EXPECT_EQ(runs, 2);
 }
 
+TEST_P(Listing, WhoseCoordinatorLeadsAgainIsNotSplicedFromTwoRuns) {
+  const auto asks_for = [](std::uint32_t number) {
+    return [number](const Packet& packet) {
+      const auto message = read<ToCoordinator>(packet);
+      const ReadHeld* const wish = message ? std::get_if<ReadHeld>(&message->wish) : nullptr;
+      return wish != nullptr && wish->number == number;
+    };
+  };
+  const HttpRequest asked = query(
+      "select row, (select count(*) from marks) as n, repeat('x', 1000) from marks where row between 1000 and 6999 "
+      "order by row");
+  const HttpResponse before = await(send(asked, kGateway, 20s));
+  const auto cut_off = [this](NodeId coordinator) {
+    drop("silence", [coordinator](const Packet& it) { return it.from == kDoor && it.to == coordinator; });
+  };
+  hold("piece", asks_for(1));
+  const Expected reply = send(asked, kDoor, 20s);
+  ASSERT_TRUE(run_until_held(asks_for(1)));
+  const NodeId first = net.held().front().to;
+  const NodeId second(first.value % kShape.gateways + 1);
+  const GroupId group = read<ToCoordinator>(net.held().front()).value().group;
+  write();
+  move_leader(group, second);
+  cut_off(first);
+  const auto asks_second = [=](const Packet& it) { return it.to == second && asks_for(2)(it); };
+  hold("piece", asks_second);
+  ASSERT_TRUE(run_until_held(asks_second));
+  move_leader(group, first);
+  cut_off(second);
+  const HttpResponse got = await(reply);
+  ASSERT_EQ(got.status, 200U) << got.body;
+  const HttpResponse after = await(send(asked, kGateway, 20s));
+  ASSERT_FALSE(before.body == after.body);
+  EXPECT_TRUE(got.body == before.body || got.body == after.body);
+}
+
 TEST_P(SlowLink, AReadOfRowsIsAwaitedForLongerEachTime) {
   insert(1000);
   const NodeId host = bed.leader(kGroup);
