@@ -94,7 +94,8 @@ Result<HttpResponse> call_until_final(Client& client, const HttpRequest& request
     const bool final = response
                            ? header_value(response->headers, "tallyhost-artifact") || !to_error(*response).retryable()
                            : !response.error().retryable();
-    if (final || attempt == kAttempts) return response;
+    const bool may_end_nodes = !final && response && to_error(*response).reason == "nodes_lost";
+    if (final || may_end_nodes || attempt == kAttempts) return response;
     std::this_thread::sleep_for(attempt * 100ms);
   }
 }

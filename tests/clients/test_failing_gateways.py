@@ -47,3 +47,21 @@ def test_a_stored_result_is_read_under_the_deadline_that_is_asked_for() -> None:
         assert client.result("1", deadline_ms=9000).json() == {"partitions": "9000"}
         assert client.receipt("1", deadline_ms=9000) == {"partitions": "9000"}
         assert client.result("1").json() == {"partitions": None}
+
+
+def test_no_client_repeats_a_call_that_may_have_ended_nodes() -> None:
+    def answer(request: Any) -> bytes:
+        bodies.append(request.body())
+        if len(bodies) > 1:
+            return reply(400, json.dumps({"reason": "repeated", "retryable": False}))
+        return reply(
+            503, json.dumps({"code": "unavailable", "reason": "nodes_lost", "detail": "Two.", "retryable": True})
+        )
+
+    bodies: list[bytes] = []
+    with server(answer) as url:
+        assert tallyhost("query", "select 1", f"--url={url}", "--token=t", check=False).returncode
+        assert len(bodies) == 1
+        bodies.clear()
+        with pytest.raises(python.Unknown, match="nodes_lost"):
+            python.Client(url, "t").query("select 1")

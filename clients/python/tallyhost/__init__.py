@@ -518,6 +518,8 @@ class Client:
                 if _is_final(answer, field):
                     return answer
                 cause = f"{answer.status} {answer.body[:300]!r}"
+                if (_object_in(answer) or {}).get("reason") == "nodes_lost":  # It may be what has ended them.
+                    raise Unknown(headers.get("Idempotency-Key"), cause)
                 asked_s = _asked_wait_s(answer)
             except Refused as refusal:
                 if not was_open or _settles(answer, method, path.startswith(_PATHS_OF_CALLS)):
