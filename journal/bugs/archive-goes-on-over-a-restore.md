@@ -14,4 +14,4 @@
 
 **Cost:** One base more.
 
-**What failed:** Nothing.
+**What failed:** At first an archive that 0.9.0 had so written stayed "whole" after the upgrade, as the tester of the fixes of swaps found. A writer that resumes now compares its base's catalog with the present one. That was tried with the real 0.9.0, and has no test of its own in the suite.

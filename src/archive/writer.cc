@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/image.h"
 #include "archive/standby/route.h"
 #include "base/contains.h"
 #include "base/limits.h"
@@ -45,6 +46,14 @@ bool has_filling(const LogPage& of_catalog) {
     return request != nullptr && (std::holds_alternative<BeginRestore>(request->change) ||
                                   std::holds_alternative<BeginStandby>(request->change));
   });
+}
+
+// Release 0.9.0 went on from such a base. One that cannot be read is left to the audit.
+bool is_from_before(ObjectStore& store, const Span& span, const std::string& restored_from) {
+  const Result<Base> base = read<Base>(store, name_in(kBases, span.base));
+  if (!base || base->groups.empty()) return false;
+  const Result<Catalog> catalog = read_catalog(store, name_in(kBlocks, span.era), base->groups);
+  return catalog && catalog->restored_from != restored_from;
 }
 
 // A head shows that a damaged label was this one, under this key. A missing one is never put back.
@@ -103,13 +112,17 @@ Writer::Writer(Context context, deploy::Blobs& blobs, Place place, Forerunners f
       forerunners_(forerunners) {
   using Found = std::tuple<Label, Head, std::vector<std::string>, std::vector<std::string>>;
   connection_->run(
-      [cluster = context.cluster.catalog()->cluster](ObjectStore& objects) -> Result<Found> {
+      [cluster = context.cluster.catalog()->cluster,
+       restored_from = context.cluster.catalog()->restored_from](ObjectStore& objects) -> Result<Found> {
         const Label label = TH_TRY(read_own_label(objects, cluster));
         const auto bases = TH_TRY(objects.list(kBases));  // First, as a head precedes every base.
         const auto eras = TH_TRY(objects.list(kBlocks));
         const Result<Head> head = read_head(objects);
         if (!head && head.error().code == Code::corrupt) return std::tuple(label, Head(), bases, eras);
-        return std::tuple(label, TH_TRY(head), bases, eras);
+        Head found = TH_TRY(head);
+        if (found.growing && !restored_from.empty() && is_from_before(objects, found.spans.back(), restored_from))
+          found.growing = false;
+        return std::tuple(label, std::move(found), bases, eras);
       },
       [this](Found found) { std::apply(std::bind_front(&Writer::resume, this), found); });
 }
