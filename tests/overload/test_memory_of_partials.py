@@ -43,6 +43,8 @@ TH_ROUTE("POST /wide", Wide);
 TH_ROUTE("POST /growth", Growth);
 """
 MEMORY_MIB = 512
+# Expensive calls run at a low priority, so beside other tests they get a tenth of a core or less.
+OWN_CORES = pytest.mark.serial
 PATIENT = {"Tallyhost-Deadline-Ms": "25000"}
 
 
@@ -66,6 +68,7 @@ def test_a_stage_needs_no_more_memory_for_more_partitions(start_cluster: StartCl
     assert answer.ok()[0]["count"] == 400
 
 
+@OWN_CORES
 def test_calls_with_many_windows_stay_within_memory(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=150_000)
 
@@ -80,12 +83,14 @@ def test_calls_with_many_windows_stay_within_memory(start_cluster: StartCluster,
     assert cluster.peak_mib(1) <= MEMORY_MIB
 
 
+@OWN_CORES
 def test_a_lone_call_with_many_windows_gets_a_final_answer(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=170_000)
     for least in range(4):
         assert cluster.request("POST", "/services/app/growth", {"least": least}, headers=PATIENT).status in (200, 422)
 
 
+@OWN_CORES
 def test_a_lone_call_with_many_windows_does_not_wait_for_itself(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=150_000)
     for least in range(6):
@@ -93,6 +98,7 @@ def test_a_lone_call_with_many_windows_does_not_wait_for_itself(start_cluster: S
     assert cluster.peak_mib(1) <= MEMORY_MIB
 
 
+@OWN_CORES
 def test_windows_need_room_for_their_common_keys_only_once(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = with_sales(start_cluster, tmp_path, partitions=4, rows=250_000)
     leaders = cluster.retrying("POST", "/services/app/growth", {"least": 0}, headers=PATIENT).ok()

@@ -25,9 +25,11 @@ def test_a_fork_stops_serving_once_a_sound_node_reaches_it(
     cluster.start(1)
     cluster.up(nodes=3)
     eventually(lambda: len(cluster.await_healthy()["partitions"][0]["sound"]) == 3, "three replicas")
+    if sound == 1:
+        cluster.kill(3)  # Before the write, which node 2 might otherwise lack.
     cluster.insert("t", [{"id": 1}])
 
-    cluster.kill(*([1] if sound == 2 else [1, 3]))
+    cluster.kill(1)
     cluster.wipe(1)
     shutil.copytree(tmp_path / "copy", cluster.data_dir(1))
     monkeypatch.setenv("TALLYHOST_BOOT_DIR", str(tmp_path / "rebooted"))
