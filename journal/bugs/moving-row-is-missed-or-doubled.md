@@ -21,4 +21,4 @@ moves or not. Nor is it sound: while a follower is down between the two writes, 
 
 **What a fix takes:** A commit across partitions and a read at one instant of all of them, which means a common order of writes and kept versions. Writes are atomic within one partition by design.
 
-**Test:** `test_a_call_counts_each_moving_row_once`, expected to fail. No test covers the export.
+**Test:** `test_each_row_is_there_once_when_its_move_has_ended` checks what does hold. No test covers the export.

@@ -1,6 +1,6 @@
 # A rescue that names one disk closes no table
 
-**Status:** Fixed in 0.10.0.
+**Status:** Fixed in 0.10.0, from `upgrade finish` on.
 
 **Found by:** the tester of the operator's tools and the tester of clients and connectors, each by itself.
 
@@ -8,10 +8,11 @@
 
 **Cause:** A declaration counted as costly only if it named half of `replicas`. But a replica in doubt may be an old copy, and a group may have fewer voters than `replicas`.
 
-**Fix:** The node that takes the command asks of each group whether half of its disks have answered without a replica in doubt (`may_lose_writes`). If not, the entry says that it is a rescue. A node remembers that it was in doubt when it first heard, so a repeated command learns it too. This needs level 4.
+**Fix:** The node that takes the command asks of each group whether half of its disks have answered without a replica in doubt (`may_lose_writes`). If not, the entry says that it is a rescue. A node notes on its disk that it was in doubt when it first heard, so a repeated command learns it too. This needs level 4.
 
 **Test:** `test_rescues_that_name_few_disks.py`.
 
 **Cost:** A power cut that costs one disk of three now closes the tables too, as it already ended the tokens: nobody can tell it from an old copy. So does a declaration while another disk of the same group is silent.
 
-**What failed:** Not built: a note on the disk, like that for tokens. So a command that is cut short after the groups have heard it, and is never repeated, or only after the doubting node has restarted, still closes nothing.
+**What failed:** The note was first only in memory. The tester of the fixes of swaps crashed the node between the news and the record, and the repeat closed nothing.
+Still left: a command that is cut short and never repeated closes nothing, rows may expire until the repeat, and at level 3 only the old rule holds.

@@ -213,6 +213,10 @@ Result<> run(Catalog& catalog, const DeclareLost& declared) {
   note_losses_since(before, catalog);
   const bool is_rescue = *declared.is_rescue && catalog.declarations != before.declarations;
   if (is_rescue) note_rescue(catalog);
+  // The catalog may have forgotten a longer retention.
+  const auto is_named = [&](NodeId keeper) { return contains(declared.command, keeper); };
+  if (is_rescue && std::ranges::any_of(catalog.holders(kCatalogGroup), is_named))
+    catalog.held_tables.set(catalog.level, tables_with_retention(catalog));
   if ((is_rescue || declared.command.size() > 1) && !catalog.restoring) repeat_table_jobs(catalog);
   if (catalog.restoring) catalog.restoring->runs.clear();
   if (catalog.is_standby() && catalog.losses() != before.losses()) demand_fill(catalog);

@@ -6,7 +6,6 @@
 #include "catalog/commands.h"
 #include "catalog/generations.h"
 #include "catalog/ids.h"
-#include "catalog/restore.h"
 
 namespace th {
 namespace {
@@ -283,7 +282,6 @@ void note_losses_since(const Catalog& before, Catalog& catalog) {
 
 void note_rescue(Catalog& catalog) {
   catalog.loss_chain.set(catalog.level, checksum(encode(catalog.lost), catalog.losses()) | 1U);
-  catalog.held_tables.set(catalog.level, tables_with_retention(catalog));
   forget_stages(catalog);
 }
 

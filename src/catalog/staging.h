@@ -68,7 +68,7 @@ void drop_outdated_stages(Catalog& catalog);
 void forget_stages(Catalog& catalog);
 // Closes every table to its sources and forgets the stages, if the catalog has other costly losses than `before`.
 void note_losses_since(const Catalog& before, Catalog& catalog);
-// Does the same however few disks were named, and holds back expiry, since a longer retention may be forgotten.
+// Does the same however few disks were named.
 void note_rescue(Catalog& catalog);
 
 }  // namespace th

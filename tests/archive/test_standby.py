@@ -170,11 +170,8 @@ def test_a_planned_switch_there_and_back_loses_nothing(start_cluster, tmp_path):
         assert "nothing is lost" in sites.standby.cli("promote").stdout
     assert sites.primary.request("POST", "/v1/query", TOTALS).json()["reason"] == "handed_over"
     assert sites.primary.request("GET", "/readyz").status == 503
-    with (
-        psycopg.connect(sites.primary.pg_url(), user="admin", password=sites.primary.token) as session,
-        pytest.raises(psycopg.errors.CannotConnectNow, match=r"^this cluster's standby has been promoted"),
-    ):
-        session.execute(TOTALS["sql"])
+    with pytest.raises(psycopg.OperationalError, match="FATAL:  this cluster's standby has been promoted"):
+        psycopg.connect(sites.primary.pg_url(), user="admin", password=sites.primary.token)
     writer.check(sites.standby, datetime.now(UTC))
 
     sites.standby.insert("notes", [note(500)])

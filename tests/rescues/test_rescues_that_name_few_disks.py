@@ -2,11 +2,13 @@
 
 import datetime
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
-from harness import Cluster, eventually
+from harness import TALLYHOST, Cluster, eventually
 
 COLUMNS = [{"name": "id", "type": "int64"}]
 SCHEMA = {"columns": COLUMNS, "partition_by": "id", "primary_key": ["id"]}
@@ -23,7 +25,10 @@ def load(cluster: Cluster, folder: Path) -> str:
     return done.stderr if done.returncode else ""
 
 
-def test_one_lost_disk_beside_an_old_copy_closes_the_tables(start_cluster: StartCluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_cut_short", [False, True])
+def test_one_lost_disk_beside_an_old_copy_closes_the_tables(
+    start_cluster: StartCluster, tmp_path: Path, is_cut_short: bool
+) -> None:
     cluster = start_cluster(partitions=4)
     cluster.create_table("t", SCHEMA)
     cluster.await_healthy()
@@ -39,6 +44,27 @@ def test_one_lost_disk_beside_an_old_copy_closes_the_tables(start_cluster: Start
     shutil.copytree(tmp_path / "copy", cluster.data_dir(2), dirs_exist_ok=True)
     cluster.start(2)
     cluster.start(3)
+    if is_cut_short:  # Mostly after the groups have gone on, and before the catalog has a leader to record it.
+        eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice")
+        seen = len(cluster.log(2))
+        command = [
+            TALLYHOST,
+            "declare-lost",
+            "1",
+            "--yes",
+            "--keep-tokens",
+            "--dir",
+            cluster.dir,
+            "--url",
+            cluster.url(2),
+        ]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
+            while first.poll() is None and "node 1 is suspected" not in cluster.log(2)[seen:]:
+                time.sleep(0.002)
+            time.sleep(0.07)
+            cluster.kill(2)
+            first.kill()
+        cluster.start(2)
     declare(cluster, 1)
     assert "source open" in load(cluster, tmp_path)
 

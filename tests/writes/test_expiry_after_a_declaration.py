@@ -31,6 +31,7 @@ def test_rows_expire_while_another_partition_has_no_disk(start_cluster: StartClu
     cluster.kill(*lost)
     if nodes == "declared_lost":
         cluster.cli("declare-lost", *lost, "--yes")
+        cluster.cli("accept-time")  # A rescue that names a node of the catalog holds expiry back.
     almost_expired = datetime.datetime.fromtimestamp(time.time() - 3597, datetime.UTC)
     cluster.insert("t", [{"id": key, "ts": almost_expired.isoformat()}])
     deadline = time.monotonic() + 20

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "cluster/routing/drift.h"
+#include "cluster/routing/notes.h"
 #include "partition/partition.h"
 
 namespace th::cluster {
@@ -68,6 +69,8 @@ void publish(const Catalog& catalog, Metrics& metrics) {
   }
 }
 
+constexpr const char* kDoubtedPath = "cluster/doubted";
+
 bool is_in_doubt(const GroupStatus& status) { return !status.awaited.empty() || status.awaits_seeds; }
 
 bool doubts_any_group(const Replicas& replicas) {
@@ -89,6 +92,7 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter, bool w
       lender_(context, meter, reclaimer_, [this](GroupId group) { return willing_ && !cold_ && is_warm(group); }),
       worked_(meter.worked()),
       timer_(context.env.loop) {
+  for (const Member disk : read_note<std::vector<Member>>(context.env.disk, kDoubtedPath)) doubted_.insert(disk);
   context.catalog.on_change([this] {
     update_lost();
     publish(*context_.catalog, context_.env.metrics);
@@ -121,7 +125,12 @@ Beat Steward::hear(const News& news) {
   if (!news.lost.empty()) declarations_[news.lost] = loop.now();
   // Before the word ends the wait for the lost disks.
   const auto keeper = news.lost.empty() ? std::nullopt : context_.replicas.status(kCatalogGroup);
-  if (!news.lost.empty() && doubts_any_group(context_.replicas)) doubted_.insert(news.lost.begin(), news.lost.end());
+  if (!news.lost.empty() && doubts_any_group(context_.replicas)) {
+    const std::size_t known = doubted_.size();
+    doubted_.insert(news.lost.begin(), news.lost.end());
+    if (doubted_.size() > known)
+      write_note(context_.env.disk, kDoubtedPath, std::vector(doubted_.begin(), doubted_.end()));
+  }
   update_lost();
   Beat beat{.member = context_.replicas.self(),
             .version = context_.catalog->version,
