@@ -181,7 +181,7 @@ Result<S3Client::Response> S3Client::send(const Request& request) {
   lock.unlock();
 
   Result<Response> response = send_once(request, handle.get());
-  const auto give_up = std::chrono::steady_clock::now() + (answered_ ? patience_ : 0s);
+  const auto give_up = std::chrono::steady_clock::now() + (answered_ && !request.is_ahead ? patience_ : 0s);
   for (Duration pause = 50ms; !response && response.error().retryable() && std::chrono::steady_clock::now() < give_up;
        pause = std::min<Duration>(2 * pause, 2s)) {
     std::this_thread::sleep_for(pause);

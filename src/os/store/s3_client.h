@@ -20,6 +20,7 @@ class S3Client {
     std::map<std::string, std::string> query;
     std::vector<std::string> headers;
     std::string_view body;
+    bool is_ahead = false;  // Of its need, so it is not repeated.
   };
 
   struct Response {

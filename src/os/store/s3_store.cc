@@ -79,14 +79,17 @@ class S3Store final : public ExternalStore {
   Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names) override {
     using Coming = std::deque<std::future<Result<S3Client::Response>>>;
     return [this, names = std::move(names), asked = 0UZ, coming = Coming()]() mutable -> Result<Bytes> {
+      const std::string first_range = fmt::format("Range: bytes=0-{}", kAheadBytes);
       for (; asked < names.size() && coming.size() < kReadsAtOnce; ++asked) {
-        const S3Client::Request request{.key = prefix_ + names[asked],
-                                        .headers = {fmt::format("Range: bytes=0-{}", kAheadBytes)}};
+        const S3Client::Request request{.key = prefix_ + names[asked], .headers = {first_range}, .is_ahead = true};
         coming.push_back(std::async(std::launch::async, &S3Client::send, client_, request));
       }
       const std::string key = prefix_ + names.at(asked - coming.size());
       Result<S3Client::Response> beginning = coming.front().get();
       coming.pop_front();
+      // One at a time: if all started over together, none might be whole when the link breaks again.
+      if (!beginning && beginning.error().code == Code::io)
+        beginning = client_->send({.key = key, .headers = {first_range}});
       S3Client::Response object = TH_TRY(std::move(beginning));
       if (object.body.size() != kAheadBytes + 1) return std::move(object.body);
       // The last byte comes twice, as a range cannot be empty.
