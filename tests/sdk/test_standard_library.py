@@ -140,6 +140,7 @@ KEPT = {
     ),
     "npos_as_long": ("""long at = std::string("ab").find('c'); return json(at);""", -1),
     "size_change": ("size_t change = fees.size() - 100002;\nlong shown = change; return json(shown);", -100000),
+    "balance": ("long left = 0; for (uint32_t n = 0; n < 3; ++n) left -= n + 40000; return json(left);", -120003),
     "negated_size": ("size_t n = all.n.narrow() + 100000; long back = -n; return json(back);", -100000),
     "within_long": ("int64_t n = all.n.narrow(); return json(n <= LONG_MAX && n >= LONG_MIN);", True),
     "power_of_two": ("return json((size_t{1} << fees.size()) + (1UL << 31) + (1L << 20));", 4 + 2**31 + 2**20),
@@ -269,6 +270,19 @@ def test_a_cut_in_a_file_without_the_sdk_does_not_compile(tmp_path: Path, text: 
 @pytest.mark.parametrize("name", KEPT)
 def test_a_number_that_is_kept_or_cut_on_purpose_is_answered(service: Path, name: str) -> None:
     assert answer(service, name) == KEPT[name][1]
+
+
+@pytest.mark.xfail(reason="a size_t cannot tell a negative number from a large one", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("body", "right", "may_refuse"),
+    [
+        ("long left = all.n.narrow() - 120000; left += fees.size(); return json(left);", -119998, False),
+        ("size_t total = all.n.narrow() + 3000000000; return json(static_cast<long>(total));", 3000000000, True),
+    ],
+)
+def test_a_long_beside_a_size_is_right(tmp_path: Path, body: str, right: int, may_refuse: bool) -> None:
+    done = tallyhost("test", write_service(tmp_path, {"one": stage(FEES + body)}), "one", "{}", check=False)
+    assert may_refuse if done.returncode else json.loads(done.stdout) == right
 
 
 @pytest.mark.parametrize("narrower", ["int64_t", "float"])

@@ -73,11 +73,12 @@ struct CheckedConversion {
   return latest >> 32 == line && size >= static_cast<std::uint32_t>(latest) && size > INT32_MAX;
 }
 
-// Whether an unsigned number has grown too large for a long, and does not stand for a negative one or for npos.
+// Whether an unsigned number has grown too large for a long, and does not stand for a negative one or for npos. Once
+// a size_t has gone below zero, any may, since further subtractions from it are not seen.
 [[gnu::always_inline]] inline bool outgrows_long(const CheckedType* type, std::uint32_t value) {
   if (value <= INT32_MAX) return false;
   const auto latest = static_cast<std::uint32_t>(latest_negative);
-  return !type->is_long() || (value < SIZE_MAX - UINT16_MAX && (latest <= INT32_MAX || value < latest));
+  return !type->is_long() || (value < SIZE_MAX - UINT16_MAX && latest <= INT32_MAX);
 }
 
 // As in `int change = after - before`, of wider unsigned numbers.
