@@ -22,6 +22,8 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [admission.md](admission.md) | one window for each flow in place of the layered rules, and the simulator's costs | Replaced by [one-admission.md](one-admission.md) |
 | [neighbours.md](neighbours.md) | one account of memory, expensive work on its own threads, answers in pieces, gentle rebuilds | Current |
 | [fence.md](fence.md) | a quorum round, against leases and witnesses | Current |
+| [one-version-for-a-call.md](one-version-for-a-call.md) | one version of each partition for all plans of a call | Current |
+| [leases-of-a-call.md](leases-of-a-call.md) | counting the memory of merges and joins | Current |
 | [top-k.md](top-k.md) | exact rankings without sending whole tallies | Current |
 | [top-k-one-round.md](top-k-one-round.md) | rankings through relays, and forecasts that save the later rounds | Current |
 | [partials.md](partials.md) | one format for all partials, and the SDK's hash tables | Current |
@@ -114,6 +116,8 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [sql-for-tools.md](sql-for-tools.md) | PostgreSQL's catalog, dependent subqueries, distinct counts in a shuffle, and a query's reuse | Current, but for [speed](sql-speed.md) |
 | [sql-zeros.md](sql-zeros.md) | keeping the sign of a float's zero, and the long comparison with DuckDB | Current |
 | [sql-speed.md](sql-speed.md) | a risk team's SQL beside DuckDB, and the first rows of a table | Current |
+| [travelling-quotients.md](travelling-quotients.md) | quotients that stay exact as keys and columns | Current |
+| [types-of-statements.md](types-of-statements.md) | types that go by types, and never by values | Current |
 | [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |
 | [sources-of-rows.md](sources-of-rows.md) | telling two files apart in a table without a key | Replaced by [sources.md](sources.md) |
@@ -160,6 +164,8 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [stages-in-copies-and-purges.md](stages-in-copies-and-purges.md) | stages in backups, archives and purges | Current |
 | [status-without-a-lease.md](status-without-a-lease.md) | which tokens open the status while the catalog has no leader | Current |
 | [changing-columns.md](changing-columns.md) | renaming, widening and dropping columns without a rewrite, and a replacement's new schema | Current |
+| [what-outlasts-a-new-schema.md](what-outlasts-a-new-schema.md) | deleted versions and services across a new schema | Current |
+| [promotion-by-what-was-read.md](promotion-by-what-was-read.md) | when a standby may be promoted | Current |
 | [standby.md](standby.md) | a second cluster that follows the archive, and its promotion | Current |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster | Current, but for sending writes again: see [archive.md](archive.md) |
 | [time-after-a-restore.md](time-after-a-restore.md) | expiry while writes are sent again after a restore | Replaced by [archive.md](archive.md) |

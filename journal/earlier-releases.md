@@ -1,6 +1,113 @@
-# The notes of releases up to 0.8.0
+# The notes of releases up to 0.9.0
 
-They stand as they were written, and their links lead to today's manual. To upgrade from a release before 0.8.0, take the steps of each later release here, and then those of the [changelog](../CHANGELOG.md). Where two differ, the later release's holds.
+They stand as they were written, and their links lead to today's manual. To upgrade from a release before 0.9.0, take the steps of each later release here, and then those of the [changelog](../CHANGELOG.md). Where two differ, the later release's holds.
+
+## 0.9.0
+
+This release adds stored prefix sums, much more SQL, PostgreSQL's protocol and a standby cluster. Loads and followers no longer guess what a source has done: they refuse, or copy it again.
+
+### New
+
+**Queries**
+
+- [SQL](../docs/querying.md) has typed answers, parameters, plain rows, joins with small tables or within the partition key, subqueries, `WITH RECURSIVE`, `LATERAL`, set operations, `DISTINCT ON`, `ROLLUP`, arrays, window functions and `EXPLAIN`.
+  It also has time zones, intervals, string functions, exact percentiles and quotients, `stddev`, and 120-bit arithmetic.
+- [`psql`, JDBC and other PostgreSQL clients](../docs/connecting.md) can read. A query may now take a minute by default, and ten seconds of CPU for each partition.
+- The SDK has `Slug`, `exact_cast`, and sums and differences of `Decimal`.
+
+**Speed**
+
+- [Stored sums](../docs/sums.md) replace the cache of slices, also for rankings that need every key. A new leader or a restarted node needs no warming, and a node takes about half the memory. A host whose slices all fitted in memory serves fewer repeated windows than before. [Performance](../docs/performance.md) has the figures.
+- [Admission control](../docs/overload.md) shares the cluster between principals, sheds the most expensive calls first, slows retries under any key, and keeps connections for health checks and writes.
+- Bulk loads, compaction and other background work yield to calls. Calls no longer wait for a load into another table, and a write depends far less on the number of tables.
+- From 64 hosts on, [calls carry the fence and small writes](../docs/overload.md#waves), which halves a host's packets and syncs. Under steady calls, such a write takes about 200 ms in place of 60.
+- A slow or full host [lends its leaders](../docs/internals/balancing.md#lending) to followers in about a second, and preferred leaders go by rows alone. A long query moves none, a lost zone's partitions spread more evenly, and the hosts of a very large partition give up their other replicas.
+- [Key files](../docs/internals/storage.md#key-files) copy columns only as far back as calls with keys have reached, and take the narrowest columns at once.
+- A first long scan is quicker and leaves the row cache alone, so its repeat is slower. Calls with keys recover sooner from a cold page cache. The heap uses no huge pages.
+
+**Data**
+
+- [`load --replace`](../docs/loading.md#replacing-a-table) replaces all rows of a table in one step.
+- [Columns can be renamed, widened, given nulls and dropped](../docs/columns.md) while the table serves. For any other change, `load --replace` and `follow --copy-again` take a `--schema`.
+- [Mirrors](../docs/following.md#mirrors) of PostgreSQL, Kafka and Delta tables serve their old rows during a new copy. A PostgreSQL follower copies again by itself after most migrations.
+- `on_conflict=fill` backfills a column and keeps the row's version. Answers report [ties](../docs/http.md#versions) of versions, and `load` exits with 1 on one.
+- `source rename` and `source open`.
+
+**Operations**
+
+- A [standby](../docs/standby.md): `restore --follow` keeps a second cluster current from the archive, and `promote` makes it the primary.
+- [`Server-Timing`](../docs/monitoring.md#one-call) says how long the slowest hosts took, and why.
+- `status` names mirrors, closed tables and replacements. The console marks stopped followers and missing nodes. The alert `TallyhostArchivePaused` is new.
+
+### To upgrade
+
+Data and backups of every release open in this one, which adds format level 3. From 0.8.0, after its `upgrade finish`, go [node by node](../docs/upgrades.md).
+From an earlier release, take a backup, add [its own steps](earlier-releases.md), and stop all nodes in step 4 before you start any.
+
+1. **Build and deploy each service again** with the new command. 0.8.0 runs the new builds, and after the finish old ones get `needs_rebuild`. The compiler names what must change, except a hash in `size_t`, so try each route with `tallyhost test`.
+2. **Upgrade the Python client,** since the old one fails on `ties`. Install the new alert rules, and give Prometheus the [monitoring token](../docs/access.md#the-monitoring-token).
+3. **Let loads end, and stop followers cleanly.** Finish any interrupted `--if-changed=edited` first. Slots and Kafka's retention must hold the changes until step 6. Calls and HTTP writes go on.
+4. Restart each node with the new bundle. It may compact a busy partition once, in the background.
+5. Run `tallyhost upgrade finish`. Much of the new SQL waits for this.
+6. Start loads and followers with the new command:
+
+| Source | Needs |
+|---|---|
+| Files | No `--if-changed`, `--if-alike=copy`, `--new-log`, `--same-log` or `--some-gone`. Dated names for logs, and `--last-line=skip` if one may be empty. `source open` in place of `source adopt --none` |
+| Parquet | `--live-files` if S3 hides the folders above it. A cast at the writer for floats that are too coarse for their column |
+| Delta | Only its root, without `--on-conflict`, `--source` or `--resend`, and `--copy-again` once. **That removes rows which Delta has dropped, and those of other sources,** so export any that you want |
+| PostgreSQL | `--copy-again` once, in place of `--erase-other-rows`. **That removes all rows which the source lacks.** First `--end` any other database of that table. `REPLICA IDENTITY FULL` for long values, and a primary key for a partitioned table |
+| A topic, into a table with a key and no `version_by` | `--keep-rows` |
+| A topic, with `version_by` | A version in each delete, as with `--replica-identity=full` |
+| Any topic | Whole rows: the full identity or Debezium's reselect. If it is compacted, the primary key as the message key. If only 0.7.0 has followed it, `--timezone` and `--decimal-mark` where it asks. If 0.8.0 has ended it, `source forget TABLE ended:NAME` first |
+| Any, in a cluster that was ever rescued | [Refill or open each table](../docs/recovery.md#after-a-rescue) once |
+
+### What changes for you
+
+| Before | Now |
+|---|---|
+| SQL answered only `rows`, in lower-case names, and rounded exact quotients to floats | It adds `columns`, keeps the case after `AS`, and gives decimals such as `12.50` |
+| `tallyhost query` and `Client.query` made up an idempotency key | Pass one if you want a replay |
+| `503 overloaded` came at once, with the label `cause="early_retry"` | It comes at the call's deadline |
+| A route's `{name}` took free text or a list | Use a `Slug`, or the query |
+| Services could use `scanf`, and cut 64 bits to `long` or `size_t` | [Use `from_chars`, `exact_cast` and `uint32_t`](../docs/arguments.md#long-and-size_t). Building needs the bundle or `clang-tools-19`, and `--accept-earlier-sdk` is gone |
+| A log could keep one name | [Use dated names](../docs/following-folders.md#logs) |
+| One file of a table without a key could be corrected in one step | `load --replace` all files, or delete its rows and load it |
+| `table delete --rows` of a file with keys forgot other sources too | It forgets only its own |
+| A followed table could have other writers or several databases | A mirror has one source. Deletes still work |
+| Single files of a Delta table could be loaded | Load its root, or an export |
+| A follower went through `VACUUM FULL`, or a new label or default, without a copy | It copies the table, which needs as much disk again |
+| Calls went on during a followed transaction of over 2 MiB or 25,000 changes | Retry the `503` |
+| A moved row left its old partition key before it showed under the new | It may be under both, or neither, for a moment |
+| A mirror kept the old row when its update was rejected | The row is absent until its next good change |
+| Loads and followers went on after a rescue | Open each table once |
+| Any token opened the status and metrics while the catalog had no leader | Use the monitoring token, or `--secret-file` |
+| The archive went on after all folders were adopted with `--original-is-gone` | Run `archive start` |
+| The metrics `slice_*` and `rehearsed_orders_total`, `served: slices`, and the limit `slicing_patience` | `sums_*`, `served: sums` and `sums_patience`. `slice_rows`, `rehearsal_percent` and `rehearsal_orders` are ignored |
+| `/traces`, `/corrections` and `Tallyhost-Rescues`, which only the commands used | They are gone |
+
+### Fixed
+
+Stored results stay as they were, so ask again under new keys. [journal/bugs](bugs/README.md) describes each bug.
+
+| In 0.8.0 | If you were affected |
+|---|---|
+| **Answers.** SQL confused columns whose names share their first 63 bytes, and rounded quotients of decimals as floats. Calls counted a half-corrected file, or half of a PostgreSQL transaction in one partition | Ask or export again |
+| Services cut numbers to the 32 bits of a `long`. A proxy that decoded the path changed a route's `{name}` | Build again, and ask again |
+| **Versions.** To fill a new column, `load` advised a greater version, so the source's own change at that version was dropped | Compare the table with its source, and `load --replace` |
+| **Files.** Rotated logs lost repeated rows. An interrupted correction left old rows. A delayed batch of a killed pipe undid the next load, a load could race its file's deletion, and racing pipes miscounted | `load --replace` all files |
+| After a rescue, loads doubled rows, brought deleted ones back, or took lost values for stored. So could an interrupted load of 0.7.0, or a Spark file from before 0.3.0 | The same, and repeat your deletions |
+| A round `float32` of Parquet gained digits | Cast it, and `load --replace` |
+| **Delta.** Deleted rows stayed if the log was hidden or vacuumed, a moved file was doubled, and a compaction or expiry stopped the load | `--copy-again` |
+| **PostgreSQL.** Two spellings of a key became one row, swapped labels were missed, and a moved row vanished at a later reject. Harmless changes stopped the follower, and its publication could stop the updates of a new partition | `--copy-again` |
+| A copy could make a concurrent index build fail. A slot leaked after a rescue | Check `pg_replication_slots` |
+| A truncation or `--copy-again` could erase another writer's rows, or empty the table and stop | Take them from a backup |
+| **Kafka.** Deletes without a version erased newer rows or revived old ones. Compaction could leave an old value. A rescue could lose expired messages unnoticed. A mirror stopped if its topic began with a tombstone | Compare the table with its source |
+| **Archives.** A copy of a cluster took over the original's archive. Two restarted nodes dated it by the slower clock. After a loss, `status` gave a first time that could not be restored | Run `restore --check`, or start a new archive |
+| **Erasure.** A purge left the rows of a table that a rescue had forgotten | Purge again |
+| **Access.** While the catalog had no leader, an old copy of a disk opened the status and metrics to a revoked token | |
+| **Wrong errors.** A call that raced a drop and a create got `500`, one that raced the removal of a block `503 block_missing`, and a top-K that could never fit `503` in place of `422` | |
+| **Building.** With a conda environment active, the build took its libraries and `./dev bundle` failed | Delete `build/` |
 
 ## 0.8.0
 
