@@ -180,6 +180,7 @@ Result<> Executor::act(const command::Declare& declare, const PortalPtr& portal,
   return ask(std::move(inquiry), [this, cursor, name = declare.name](Result<Reply> reply) -> Result<> {
     Description description = TH_TRY(std::move(reply)).description;
     cursor->now_us = description.now_us;
+    cursor->statement->has_fixed_digits = !description.now_us.is_left_out();
     TH_TRY(cursor->statement->keep_fields(std::move(description.fields), holdings_));
     portals_.emplace(name, cursor);
     return complete("DECLARE CURSOR");

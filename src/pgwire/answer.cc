@@ -21,13 +21,15 @@ Field field_of(const query::Heading& heading, Oid type) {
           has_digits ? query::numeric_modifier(heading.precision, heading.scale) : -1};
 }
 
-// Where no description could be had, a number has the narrowest type that holds its value.
+// Where no description could be had, a number has the narrowest type that holds its value. A product with a
+// quotient is described as a float, and is exact if its parameter turns out to be whole.
 bool is_as_promised(Oid type, Oid promised) {
   const query::PgType* const element = query::find_element_type(type);
   const query::PgType* const promised_element = query::find_element_type(promised);
   if (element != nullptr && promised_element != nullptr) return is_as_promised(element->oid, promised_element->oid);
   return type == promised || (type == oid::kInt4 && promised == oid::kInt8) ||
-         (is_integer(type) && promised == oid::kNumeric);
+         (is_integer(type) && promised == oid::kNumeric) ||
+         ((is_integer(type) || type == oid::kNumeric) && promised == oid::kFloat8);
 }
 
 abi::Response response_of(Reply reply) { return {200, "application/octet-stream", std::move(reply).into_body()}; }

@@ -39,9 +39,11 @@ void put_fields(Output& output, std::span<const Field> fields, const Formats& fo
 }
 
 // The coordinator has compared their types.
-bool has_changed(std::span<const Field> told, std::span<const Field> now) {
-  return !std::ranges::equal(told, now, [](const Field& one, const Field& other) {
-    return one.name == other.name && (one.modifier == other.modifier || one.modifier < 0 || other.modifier < 0);
+bool has_changed(const Statement& statement, std::span<const Field> told, std::span<const Field> now) {
+  const bool may_vary = !statement.has_fixed_digits && !statement.parameter_types.empty();
+  return !std::ranges::equal(told, now, [may_vary](const Field& one, const Field& other) {
+    return one.name == other.name &&
+           (may_vary || one.modifier == other.modifier || one.modifier < 0 || other.modifier < 0);
   });
 }
 
@@ -288,6 +290,7 @@ Result<> Executor::with_description(const std::shared_ptr<Statement>& statement,
   return ask(std::move(inquiry), [this, statement, then = std::move(then)](Result<Reply> answered) mutable -> Result<> {
     Reply reply = TH_TRY(std::move(answered));
     TH_TRY(statement->keep_fields(std::move(reply.description.fields), holdings_));
+    statement->has_fixed_digits = !reply.description.now_us.is_left_out();
     reply.description.parameter_types.resize(statement->parameter_types.size(), oid::kText);
     statement->parameter_types = std::move(reply.description.parameter_types);
     return then();
@@ -336,7 +339,7 @@ Result<> Executor::try_rows(const PortalPtr& portal, std::uint64_t most_rows, Pr
       portal->too_large = std::move(reply).error();
       return then();
     }
-    if (reply && is_promised && has_changed(*portal->statement->fields, reply->description.fields))
+    if (reply && is_promised && has_changed(*portal->statement, *portal->statement->fields, reply->description.fields))
       return other_result_type();
     TH_TRY(keep_rows(*portal, TH_TRY(std::move(reply))));
     if (portal->rows->left() < most_rows) portal->too_large.reset();

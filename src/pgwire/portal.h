@@ -14,6 +14,7 @@ struct Statement {
   std::optional<std::vector<Field>> fields;    // As the client was last told.
   Holdings::Part memory;
   Holdings::Part memory_of_fields;
+  bool has_fixed_digits = false;  // Before kPinningLevel, those of a numeric field may go by the parameters' values.
 
   Result<> keep_fields(std::vector<Field> told, Holdings& holdings);
 };

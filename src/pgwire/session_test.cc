@@ -40,6 +40,16 @@ std::string spell(char letter, Reader body) {
   return text;
 }
 
+// A statement that ends with "level_N" is described at that level, with other digits than its answer has.
+Result<Bytes> answer_at_its_level(const Request& request, const Inquiry& inquiry) {
+  if (!inquiry.sql.contains(" level_")) return answer_request(request);
+  Reply reply = TH_TRY(Reply::from_body(TH_TRY(answer_request(request))));
+  reply.description.fields[0].modifier = inquiry.only_describes ? 7 : 6;
+  reply.description.now_us = {};
+  if (inquiry.only_describes && inquiry.sql.ends_with('4')) reply.description.now_us.set(kPinningLevel, 1);
+  return std::move(reply).into_body();
+}
+
 class Player {
  public:
   Player(std::string transcript, std::size_t bytes_at_once, Session::Options options)
@@ -95,7 +105,7 @@ class Player {
     if (request->timeout > 0us) played_ += fmt::format(" within {} ms", request->timeout / 1ms);
     const bool stays_open = transcript_.starts_with(played_ + " ...");
     played_ += stays_open ? " ...\n" : "\n";
-    if (!stays_open) session_.answer(answer_request(*request));
+    if (!stays_open) session_.answer(answer_at_its_level(*request, inquiry));
     return !stays_open;
   }
 
@@ -242,6 +252,40 @@ TEST(Session, NamesATypeThatHoldsWhateverItsParametersAre) {
 ? select $1::int * 4000000000000000000 as x
 < D 28000000000000000000
 < C SELECT 1
+> S
+< Z I
+)");
+}
+
+TEST(Session, TakesOtherDigitsForAChangeOnlyOnceValuesDoNotDecideThem) {
+  expect_after_log_in(R"(
+> Ps|select $1::int as level_3|||
+< 1
+> DSs|
+? describe select $1::int as level_3
+< t:23
+< T level_3:23
+> B|s||||^|||^7||
+< 2
+> E|||||
+? select $1::int as level_3
+< D 7
+< C SELECT 1
+> S
+< Z I
+)");
+  expect_after_log_in(R"(
+> Pt|select $1::int as level_4|||
+< 1
+> DSt|
+? describe select $1::int as level_4
+< t:23
+< T level_4:23
+> B|t||||^|||^7||
+< 2
+> E|||||
+? select $1::int as level_4
+< E ERROR 0A000
 > S
 < Z I
 )");

@@ -109,3 +109,10 @@ def test_an_array_keeps_the_hours_of_an_interval_apart_from_days(shop: Cluster) 
     with session(shop) as wire:
         sql = "select ts + (array[interval '24 hours'])[id] from t where id = 1\nin America/New_York"
         assert answer(wire, sql) == "2026-03-08 11:00:00-04"
+
+
+@pytest.mark.xfail(strict=True, reason="a subquery's column keeps only the lengths of its intervals")
+def test_a_column_keeps_the_hours_of_a_doubled_difference(shop: Cluster) -> None:
+    spans = "select ts, (ts - timestamptz '2026-03-07 15:00Z') * 2 as span from t where id = 3 limit 5"
+    with session(shop) as wire:
+        assert answer(wire, f"select ts + span from ({spans}) s\nin America/New_York") == "2026-03-09 02:00:00-04"

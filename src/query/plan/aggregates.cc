@@ -131,8 +131,17 @@ class AggregateBinder {
                                                       : spread());
     if (!is_time) return result;
     const TermId time_us = TH_TRY(terms_.to_exact(result, 0));
-    if (type.kind == Kind::interval) return as_interval_like(terms_, time_us, given);
+    if (type.kind == Kind::interval) return interval_of(time_us, given);
     return terms_.retype(time_us, type.kind == Kind::date ? kLocalTime : type);
+  }
+
+  // The days of a sum are the sum of the days, and its hours stay hours.
+  Result<TermId> interval_of(TermId length_us, TermId given) {
+    if (!has_days_and_hours(terms_, given)) return as_interval_like(terms_, length_us, given, is({"sum"}));
+    const std::optional<TermId> days = TH_TRY(days_of(terms_, given));
+    if (!days || call_.distinct || !is({"sum", "avg"})) return as_interval(terms_, length_us, std::nullopt);
+    value_ = TH_TRY(terms_.choose(TH_TRY(terms_.is_null(given)), TH_TRY(terms_.null()), *days));
+    return as_interval(terms_, length_us, TH_TRY(total(OfNone::null)));
   }
 
   Result<TermId> total(OfNone sum_of_none) {

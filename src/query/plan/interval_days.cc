@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "query/plan/functions.h"
 #include "query/run/calendar.h"
 
 namespace th::query {
@@ -12,13 +13,15 @@ constexpr Type kInterval{Kind::interval};
 // The `high` of the Op::multiply that makes an interval of a number.
 constexpr std::int64_t kHasNoDays = 0;
 constexpr std::int64_t kHasWholeDays = 1;
-constexpr std::int64_t kHasUnknownDays = 2;
-constexpr std::int64_t kDaysAreTerm = 3;  // Plus its id.
+constexpr std::int64_t kHasOnlyDays = 2;
+constexpr std::int64_t kHasUnknownDays = 3;
+constexpr std::int64_t kDaysAreTerm = 4;  // Plus its id.
 
 // How the days of a term's values follow from their lengths.
 struct Rule {
   bool has_hours = false;  // Some values have no days,
   bool has_days = false;   // and some as many as fit.
+  bool has_rests = false;  // Those may leave hours over.
   bool is_known = true;
   std::map<Int128, std::int64_t> constants;  // Their days, by their lengths.
 
@@ -52,8 +55,11 @@ Rule rule_of(const Terms& terms, TermId interval) {
       rule.is_known &= rule.constants.emplace(term.low.value(), term.high.carry).first->second == term.high.carry;
     } else if (term.op == Op::call || term.op == Op::input || term.high.low >= kHasUnknownDays) {
       rule.is_known = false;
+    } else if (term.op == Op::multiply && term.high.low == kHasNoDays) {
+      rule.has_hours = true;
     } else {
-      (term.op == Op::multiply && term.high.low == kHasNoDays ? rule.has_hours : rule.has_days) = true;
+      rule.has_days = true;
+      rule.has_rests |= term.op != Op::multiply || term.high.low != kHasOnlyDays;
     }
   }
   return rule;
@@ -104,15 +110,19 @@ Result<std::optional<TermId>> find_days(Terms& terms, TermId interval, Found& fo
 
 }  // namespace
 
-Result<TermId> as_interval_like(Terms& terms, TermId length_us, TermId like) {
+Result<TermId> as_interval_like(Terms& terms, TermId length_us, TermId like, bool is_multiple) {
   if (!terms.has_zone() || rule_of(terms, like).gives_no_days()) return marked(terms, length_us, kHasNoDays);
-  const TermId interval = TH_TRY(marked(terms, length_us, kHasWholeDays));
+  const TermId interval = TH_TRY(marked(terms, length_us, is_multiple ? kHasOnlyDays : kHasWholeDays));
   const std::optional<Constant> constant = terms.constant_at(interval);
   return constant ? with_days(terms, interval, constant->value.value_or(0) / kDayUs) : interval;
 }
 
 Result<TermId> as_interval(Terms& terms, TermId length_us, std::optional<TermId> days) {
   if (!days) return marked(terms, length_us, kHasUnknownDays);
+  if (terms.type(*days) != Type()) {
+    const TermId exact = TH_TRY(terms.as_quotient_if_float(*days));
+    days = TH_TRY(terms.to_exact(TH_TRY(call_function(terms, "trunc", {&exact, 1}, 0)), 0));
+  }
   const std::optional<Constant> count = terms.constant_at(*days);
   if (count && count->value.value_or(0) == 0) return marked(terms, length_us, kHasNoDays);
   const TermId interval = TH_TRY(marked(terms, length_us, kDaysAreTerm + *days));
@@ -129,6 +139,14 @@ Result<std::optional<TermId>> days_of(Terms& terms, TermId interval) {
   return find_days(terms, interval, found);
 }
 
+bool lengths_tell_days(const Terms& terms, TermId interval) {
+  return !terms.has_zone() || rule_of(terms, interval).holds();
+}
+
+bool has_unknown_days(const Term& term) {
+  return term.op == Op::multiply && term.type == kInterval && term.high.low == kHasUnknownDays;
+}
+
 std::int64_t days_of_value(const Terms& terms, TermId interval, Int128 length_us) {
   const Rule rule = rule_of(terms, interval);
   const auto found = rule.constants.find(length_us);
@@ -138,7 +156,8 @@ std::int64_t days_of_value(const Terms& terms, TermId interval, Int128 length_us
 bool has_days_and_hours(const Terms& terms, TermId interval) {
   const Rule rule = rule_of(terms, interval);
   const auto is_mixed = [](const auto& each) { return each.first != Int128{each.second} * kDayUs; };
-  return terms.has_zone() && !rule.gives_no_days() && (!rule.holds() || std::ranges::any_of(rule.constants, is_mixed));
+  return terms.has_zone() && !rule.gives_no_days() &&
+         (!rule.is_known || rule.has_hours || rule.has_rests || std::ranges::any_of(rule.constants, is_mixed));
 }
 
 }  // namespace th::query

@@ -6,15 +6,20 @@
 // computes it says how many of them are days.
 namespace th::query {
 
-// So many microseconds, as an interval of which all whole 24 hours are days if `like` has any days.
-Result<TermId> as_interval_like(Terms& terms, TermId length_us, TermId like);
-// The same with the given number of days, if that is known.
+// So many microseconds, as an interval of which all whole 24 hours are days if `like` has any days. That is right
+// unless `like` has_days_and_hours. `is_multiple` says that it is a sum or a whole multiple of the values of `like`.
+Result<TermId> as_interval_like(Terms& terms, TermId length_us, TermId like, bool is_multiple);
+// So many microseconds with the whole part of `days`, if that is known.
 Result<TermId> as_interval(Terms& terms, TermId length_us, std::optional<TermId> days);
 
 // An integer, which is zero in UTC. Nothing for a column whose lengths do not tell, as with '1 day' and '24 hours'.
 Result<std::optional<TermId>> days_of(Terms& terms, TermId interval);
-// Of one value that the term has had.
+// Whether the length of each of its values tells the days.
+bool lengths_tell_days(const Terms& terms, TermId interval);
+// Of one value that such a term has had.
 std::int64_t days_of_value(const Terms& terms, TermId interval, Int128 length_us);
+// Such a term must not become a constant, which has a number of days.
+bool has_unknown_days(const Term& term);
 // As many as fit.
 Result<TermId> whole_days_of(Terms& terms, TermId interval);
 // Whether it may have hours beside its days that a multiple or a sum of it must not take for days.

@@ -6,6 +6,7 @@
 #include "query/plan/host_joins.h"
 #include "query/plan/interval_days.h"
 #include "query/plan/planner.h"
+#include "query/run/calendar.h"
 #include "query/run/join.h"
 #include "query/sql/refusal.h"
 
@@ -262,13 +263,27 @@ class Subquery {
     const TermId output = block_.outputs[0].term;
     const Type type = terms_.type(output);
     block_.limit = std::min(block_.limit, most_rows);
+    const bool hides_days = type.kind == Kind::interval && !lengths_tell_days(terms_, output);
+    const std::optional<TermId> days = hides_days ? TH_TRY(days_of(terms_, output)) : std::nullopt;
+    const std::size_t column_of_days = block_.outputs.size();
+    if (days) {
+      block_.outputs.push_back(block_.outputs[0]);
+      block_.outputs.back().term = *days;
+    }
     const Relation* const rows = context_.surroundings.rows_of(TH_TRY(plan_block(context_, std::move(block_))).tree);
     if (context_.purpose != Purpose::run) return terms_.constant(some_value(type, context_.bits_of(output)));
     if (rows != nullptr && rows->rows > 1) return several_rows();
     if (rows != nullptr && rows->rows == 1 && ((*rows)[0].flags[0] & kOverflow) != 0) return terms_.failure(type);
     Constant value = rows != nullptr && rows->rows == 1 ? TH_TRY(constant_at((*rows)[0], 0)) : Constant();
     value.type = type;
-    if (type.kind == Kind::interval && value.value) value.days = days_of_value(terms_, output, *value.value);
+    if (type.kind != Kind::interval || !value.value) return terms_.constant(std::move(value));
+    if (days) {
+      value.days = static_cast<std::int64_t>(TH_TRY(constant_at((*rows)[column_of_days], 0)).value.value_or(0));
+    } else if (!hides_days) {
+      value.days = days_of_value(terms_, output, *value.value);
+    } else if (*value.value / kDayUs != 0) {
+      return as_interval(terms_, TH_TRY(terms_.integer(*value.value)), std::nullopt);
+    }
     return terms_.constant(std::move(value));
   }
 

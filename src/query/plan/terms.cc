@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "ingest/formats/bad_input.h"
+#include "query/plan/interval_days.h"
 #include "query/plan/time_arithmetic.h"
 #include "query/run/calendar.h"
 #include "query/run/evaluator.h"
@@ -145,7 +146,8 @@ Result<TermId> Terms::add(Term term) {
   if (std::ranges::any_of(term.args, std::bind_front(&Terms::is_infinite, this))) return infinity_only_as_a_bound();
   const bool survives_first = term.op == Op::is_null || term.op == Op::coalesce || term.op == Op::choose;
   term.nullable |= std::ranges::any_of(std::span(term.args).subspan(survives_first ? 1 : 0), is_nullable);
-  if (!term.args.empty() && term.type != kQuotient && facts_of(term, terms_, facts_).is_fixed)
+  if (!term.args.empty() && term.type != kQuotient && !has_unknown_days(term) &&
+      facts_of(term, terms_, facts_).is_fixed)
     term = TH_TRY(fold(std::move(term)));
   if (term.type.kind == Kind::interval && !term.args.empty()) TH_TRY(needs_upgrade("an interval that is not constant"));
   if (term.type == kQuotient) TH_TRY(needs_upgrade("this exact arithmetic"));

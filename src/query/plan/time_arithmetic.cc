@@ -59,13 +59,12 @@ Result<TermId> scale(Terms& terms, char sign, TermId interval, TermId factor) {
   const TermId length = TH_TRY(terms.arithmetic(sign, TH_TRY(terms.retype(parts.rest, Type())), factor));
   const TermId whole = TH_TRY(terms.to_exact(TH_TRY(terms.as_quotient_if_float(length)), 0));
   const Int128 count = std::clamp<Int128>(times.value.value_or(0), INT64_MIN, INT64_MAX);
-  if (!has_days_and_hours(terms, parts.rest))
-    return with_months(terms, TH_TRY(as_interval_like(terms, whole, parts.rest)), parts.months * count);
-  std::optional<TermId> days = TH_TRY(days_of(terms, parts.rest));
-  if (days) {
-    const TermId scaled = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.arithmetic(sign, *days, factor))));
-    days = TH_TRY(terms.to_exact(TH_TRY(call_function(terms, "trunc", {&scaled, 1}, 0)), 0));
+  if (!has_days_and_hours(terms, parts.rest)) {
+    const bool is_multiple = sign == '*' && terms.type(factor) == Type();
+    return with_months(terms, TH_TRY(as_interval_like(terms, whole, parts.rest, is_multiple)), parts.months * count);
   }
+  std::optional<TermId> days = TH_TRY(days_of(terms, parts.rest));
+  if (days) days = TH_TRY(terms.arithmetic(sign, *days, factor));
   return with_months(terms, TH_TRY(as_interval(terms, whole, days)), parts.months * count);
 }
 
