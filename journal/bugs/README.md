@@ -56,7 +56,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 ## Fixed in part
 
-- [Each outage of the link throws a standby's backlog away](broken-link-costs-the-backlog.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A call that ended its node was passed to the next, until its deadline](call-ends-its-coordinators-in-turn.md)
 - [CASE did not guard a division within a subquery](case-does-not-guard-a-subquery.md)
@@ -69,6 +68,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)
 - [A refill of a followed folder puts older values over newer ones](load-of-a-folder-goes-by-names.md)
 - [A load does not yield to an archive whose round takes over 10 s](load-outruns-a-slow-round.md)
+- [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A negative `long` is stopped as an overflow, and a cast of a large `size_t` is still negative](negative-long-is-stopped.md)
 - [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
@@ -159,6 +159,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
 - [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
 - [Each erased result rewrote a whole file of the store, and a batch held up checkpoints, writes and stops](batch-of-erasures-rewrites-the-store.md)
+- [Each outage of the link throws a standby's backlog away](broken-link-costs-the-backlog.md)
 - [Two builds with the same level and other encodings joined each other](builds-of-one-level-misread-each-other.md)
 - [Large replies were dropped or taken for silence, and ordered again for ever](burst-of-large-tallies.md)
 - [Reading or deleting a busy key decoded all of its key pages at once](busy-key-holds-a-whole-key-file.md)
@@ -272,6 +273,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [One zero divisor made a total null](division-by-zero-gives-null.md)
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
 - [After a burst, a slow cluster worked only on writes that would time out](doomed-writes-keep-a-burst-going.md)
+- [A doubled difference of times is an hour short](doubled-difference-of-times-is-an-hour-short.md)
 - [An answer to a replica in doubt can be older than a commit that its lost acknowledgement made](doubt-answers-are-no-snapshot.md)
 - [The Kafka follower stores a `1.234` that comes before any decimal comma with a decimal point](doubtful-number-before-a-decimal-comma.md)
 - [Doubtful values are stored as others](doubtful-values-are-changed.md)
@@ -424,6 +426,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A held last line was stored over a newer file](held-line-overtaken.md)
 - [A service whose `row` called a function of nine parameters could not be deployed](helper-of-nine-parameters.md)
 - [A follower misses the truncation of a partition that another statement hides](hidden-truncation-of-a-partition.md)
+- [A histogram with a parameter is refused](histogram-with-a-parameter-is-refused.md)
 - [The test of hostile functions took a planned move for an election](hostile-test-takes-a-move-for-an-election.md)
 - [A key with millions of rows could not be read, even with `limit=1`](hot-key-cannot-be-read.md)
 - [A host whose disk hangs goes on leading while nobody writes](hung-disk-leads-while-idle.md)
@@ -502,6 +505,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The alert `TallyhostNoLeader` fires while every group has a leader](left-replicas-count-as-leaderless.md)
 - [No host can borrow a leader while a zone is away, and a host that waits for its disk lends none](lending-misses-zones-and-disks.md)
 - [After two rankings, a `key` function got wrong groups and ended nodes](lexicon-splits-the-groups-of-a-key-function.md)
+- [A `double` loses its fraction in silence if a library template converts it](library-cuts-doubles.md)
 - [The standard library cuts numbers to a `long` in silence](library-cuts-long.md)
 - [The library cut numbers to the 32 bits of a guest's `long`](library-cuts-numbers-to-a-long.md)
 - [After a retention is lifted, the update of an expired row is dropped](lifted-retention-drops-updates.md)
@@ -698,6 +702,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The console and `Server-Timing` named the largest partition as the busiest](pooled-time-names-the-largest-partition.md)
 - [The lag was near zero while PostgreSQL worked through a backlog](postgres-lag-ignores-a-backlog.md)
 - [The PostgreSQL follower read every value as a number of JSON](postgres-values-are-read-without-their-types.md)
+- [Prepared decimals are refused during an upgrade](prepared-decimals-are-refused-during-an-upgrade.md)
 - [A prepared statement mislabelled columns](prepared-statement-mislabels-columns.md)
 - [A principal that was made during a backup got another id after the restore](principal-of-a-backup-gets-another-id.md)
 - [`promote` right after a purge loses the writes since](promotion-after-a-purge-loses-writes.md)
@@ -796,6 +801,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The renewal of a backup's holds got `200` though no partition had it](renewal-that-reached-nobody.md)
 - [After a shared certificate had expired, the advice of `status` took the renewed node out of service](renewed-node-refuses-its-peers.md)
 - [After a topic had gained a partition, rows got their newest version with an old long text](reordered-placeholder-keeps-an-old-text.md)
+- [A repair waits while the only zone that may take it is full](repair-waits-for-a-full-zone.md)
 - [A restore into another number of partitions ran out of open files](repartition-runs-out-of-files.md)
 - [After a restore into other partitions, a followed truncation erased the rows of clients](repartitioning-forgets-other-writers.md)
 - [A keyed repeat that needed the newer table lost some rows and doubled others](repeat-is-numbered-anew.md)
@@ -976,6 +982,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Three small misreadings of Parquet](small-parquet-misreadings.md)
 - [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
+- [A sort of two doubles by an integer comparator gives a wrong answer](sort-cuts-two-doubles.md)
 - [A sorted DISTINCT was refused in a UNION](sorted-distinct-in-a-union.md)
 - [A new source of PostgreSQL counted as current before its copy began](source-is-current-before-its-copy.md)
 - [The span between two fine times is wrong by their rounding](span-between-two-fine-times.md)

@@ -17,6 +17,7 @@ import pytest
 from archives import PLAIN, WIDER
 from conftest import StartCluster
 from harness import RISK_SERVICE, Cluster, eventually
+from pg_wire import Wire
 from traffic import ALL_TIME, Ledger
 
 PARTITIONS = 6
@@ -172,6 +173,8 @@ def test_a_planned_switch_there_and_back_loses_nothing(start_cluster, tmp_path):
     assert sites.primary.request("GET", "/readyz").status == 503
     with pytest.raises(psycopg.OperationalError, match="FATAL:  this cluster's standby has been promoted"):
         psycopg.connect(sites.primary.pg_url(), user="admin", password=sites.primary.token)
+    with Wire(sites.primary.pg_url()) as wire:
+        assert wire.log_in("admin", sites.primary.token) == ("E", "57P03")
     writer.check(sites.standby, datetime.now(UTC))
 
     sites.standby.insert("notes", [note(500)])
