@@ -95,7 +95,13 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
   bus.on<CallWaits>([this](NodeId /*from*/, const CallWaits& waits) {
     const auto found = pending_.find(waits.forwarding.number);
     const auto* const call = found != pending_.end() ? std::get_if<StartCall>(&found->second.message.wish) : nullptr;
-    if (call != nullptr && call->forwarding == waits.forwarding) admission_.set_aside(found->first);
+    if (call == nullptr || call->forwarding != waits.forwarding) return;
+    if (pending_.size() <= env_.limits.http_connections / 2) return admission_.set_aside(found->first);
+    // Nothing sheds a call that is set aside.
+    Pending& pending = found->second;
+    pending.may_linger = true;
+    const Error refusal{Code::unavailable, "no_leader", "a partition has no leader, and too many calls wait"};
+    finish(found->first, unstarted(pending.message.group, refusal, pending.route));
   });
   bus.on<WaitingKeys>([this](NodeId /*from*/, const WaitingKeys& keys) { repeats_.hear(keys.marks); });
 }

@@ -365,7 +365,12 @@ void Execution::scatter(Scatter::Grouping grouping) {
   scatter_ = std::make_unique<Scatter>(
       env_, parts_.cluster.router(), parts_.waves, scope_, plan_, pinning_.get(), setup_.deadline, grouping, replies_,
       [this](Result<> full) { full ? gather() : on_plan_failed(std::move(full).error()); });
-  if (setup_.on_leaderless) scatter_->on_leaderless([this] { setup_.on_leaderless(); });
+  if (!setup_.on_leaderless) return;
+  scatter_->on_leaderless([this] {
+    // Pins keep replaced rows in memory, and this wait may be long. If it misses them later, it starts over.
+    if (pinning_) pinning_->release();
+    setup_.on_leaderless();
+  });
 }
 
 void Execution::gather() {
