@@ -197,6 +197,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [promise-check-0.6.md](promise-check-0.6.md) | the same for 0.6.0 |
 | [promise-check-0.7.md](promise-check-0.7.md) | the same for 0.7.0 |
 | [promise-check-0.8.md](promise-check-0.8.md) | each promise, and its verdict during the fixes of 0.8.0 |
+| [promise-check-0.10.md](promise-check-0.10.md) | the same for the fixes of 0.10.0, and the tests that changed with them |
 | [promise-check-0.9.md](promise-check-0.9.md) | the same for 0.9.0, with swaps, stored sums, the standby and changes of columns |
 | [weakened-checks.md](weakened-checks.md) | tests and promises that had become weaker, each with its verdict |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |

@@ -50,6 +50,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
 - [After a rescue, `--resend` stores nothing of a file that is wholly lost](resend-of-a-lost-file-stores-nothing.md)
+- [A reset connection and one crash end a statement as if it had ended two nodes](reset-connection-counts-as-a-lost-node.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
@@ -1121,6 +1122,8 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A change of `version_by` made a mirror forget its erasures](version-by-makes-a-mirror-forget.md)
 - [A new `version_by` that waited for one partition had replaces refused in all the others](waiting-alteration-refuses-replaces.md)
 - [One flow's waiting calls shut out every write of over 1 MiB at their node](waiting-calls-shut-out-writes.md)
+- [Statements that wait for a lost partition keep replaced rows in memory](waiting-statements-pin-replaced-rows.md)
+- [Statements that wait for a lost partition take all of a node's connections](waiting-statements-take-all-connections.md)
 - [Writes for a partition that is down get the others refused](waiting-writes-shut-out-sound-partitions.md)
 - [Writes that wait for a lost partition take all of a node's connections](waiting-writes-take-all-connections.md)
 - [After one cold overrun, cheap calls of the route missed every deadline](warming-feeds-itself.md)
