@@ -4,10 +4,15 @@
 #include <cmath>
 #include <utility>
 
+#include "base/memory_account.h"
+
 namespace th::fake {
 namespace {
 
 constexpr std::size_t kStackBytes = 512_KiB;  // Guests have stacks of their own.
+
+// All simulated threads share one real one, so each sets its holder of memory aside while others run.
+const std::shared_ptr<MemoryAccount::Holder> kNoHolder;
 
 }  // namespace
 
@@ -42,6 +47,7 @@ void Cpu::enter() {
 
 void Cpu::resume(Thread& thread) {
   current = &thread;
+  const MemoryAccount::Scope aside(kNoHolder);
   swapcontext(&thread.caller, &thread.context);
   current = nullptr;
 }
@@ -49,6 +55,7 @@ void Cpu::resume(Thread& thread) {
 void Cpu::spend(Duration time) {
   if (current == nullptr) return;
   current->owed_us = static_cast<double>(time.count());
+  const MemoryAccount::Scope aside(kNoHolder);
   swapcontext(&current->context, &current->caller);
 }
 
