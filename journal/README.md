@@ -189,6 +189,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [cost-of-0.7.md](cost-of-0.7.md) | 0.6.0 against the first stored tree and the tuned one, in turn on an idle machine |
 | [cost-of-0.8.md](cost-of-0.8.md) | what the fixes of 0.8.0 cost: nothing that shows at 2,000 calls/s |
 | [cost-of-0.9.md](cost-of-0.9.md) | the same for staging, the new admission and stored sums |
+| [cost-of-0.10.md](cost-of-0.10.md) | the same for the fixes of 0.10.0 |
 | [upgrade-to-level-3.md](upgrade-to-level-3.md) | the upgrade from 0.8.0, tried with the real programs |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
@@ -197,8 +198,8 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [promise-check-0.6.md](promise-check-0.6.md) | the same for 0.6.0 |
 | [promise-check-0.7.md](promise-check-0.7.md) | the same for 0.7.0 |
 | [promise-check-0.8.md](promise-check-0.8.md) | each promise, and its verdict during the fixes of 0.8.0 |
-| [promise-check-0.10.md](promise-check-0.10.md) | the same for the fixes of 0.10.0, and the tests that changed with them |
 | [promise-check-0.9.md](promise-check-0.9.md) | the same for 0.9.0, with swaps, stored sums, the standby and changes of columns |
+| [promise-check-0.10.md](promise-check-0.10.md) | the same for the fixes of 0.10.0, and the tests that changed with them |
 | [weakened-checks.md](weakened-checks.md) | tests and promises that had become weaker, each with its verdict |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |
 | [cost-of-0.4.md](cost-of-0.4.md) | the same for 0.4.0 |
