@@ -2,7 +2,7 @@
 
 **Status:** Fixed, but for one form.
 
-**Found by:** the fixer of divisions by zero.
+**Found by:** the author of the rule for divisions by zero.
 
 **How it showed:** `case when qty <> 0 then (select sum(n / qty) …) end` was refused if any `qty` was zero. PostgreSQL answers it, and so did 0.9.0.
 Of 136 guarded statements that were put to PostgreSQL 15, the same held for `OR`, `COALESCE` and `FILTER`, for a guard within `EXISTS`, for the key of a join, and for `case when $1 <> 0 then sum(x / $1) end`.

@@ -2,7 +2,7 @@
 
 **Status:** Open for the percentile. The top is fixed.
 
-**Found by:** the fixer of travelling quotients.
+**Found by:** the author of travelling quotients.
 
 **How it showed:** With values near 1.8e18 and a divisor that is not constant, `percentile_disc` of a table's rows loses digits, and `ORDER BY max(a / b) DESC LIMIT 1` took a tie.
 
