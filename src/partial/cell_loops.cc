@@ -87,6 +87,27 @@ bool add_rounded(const char* bytes, std::uint32_t shift, int sign, std::span<std
                   : add_each_floating<-1>(codes, shift, cells.data(), cells.size());
 }
 
+std::size_t find_first(std::span<const std::int64_t> cells, std::int64_t least) {
+  const hwy::HWY_NAMESPACE::ScalableTag<std::int64_t> tag;
+  std::size_t at = 0;
+  while (at + Lanes(tag) <= cells.size() && AllTrue(tag, Lt(LoadU(tag, &cells[at]), Set(tag, least)))) at += Lanes(tag);
+  while (at < cells.size() && cells[at] < least) ++at;
+  return at;
+}
+
+void mark_each(std::span<const std::int64_t> cells, std::int64_t least, std::uint8_t* __restrict marks) {
+  for (std::size_t at = 0; at < cells.size(); ++at) marks[at] |= cells[at] >= least ? 1 : 0;
+}
+
+bool move_marks(std::uint8_t* __restrict marks, std::uint8_t* __restrict all, std::size_t count) {
+  std::uint8_t any = 0;
+  for (std::size_t at = 0; at < count; ++at) {
+    any |= marks[at] &= all[at] ^ 1;
+    all[at] |= marks[at];
+  }
+  return any != 0;
+}
+
 }  // namespace th::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -101,6 +122,9 @@ HWY_EXPORT(add_ints);
 HWY_EXPORT(add_units);
 HWY_EXPORT(round_down);
 HWY_EXPORT(add_rounded);
+HWY_EXPORT(find_first);
+HWY_EXPORT(mark_each);
+HWY_EXPORT(move_marks);
 
 template <class Stored>
 void append_as(std::span<const std::int64_t> values, Bytes& out) {
@@ -143,6 +167,20 @@ bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> c
 bool add_scaled(std::string_view bytes, std::uint32_t shift, int sign, std::span<std::int64_t> cells) {
   TH_CHECK(bytes.size() == 2 * cells.size() && shift < 48);
   return HWY_DYNAMIC_DISPATCH(add_units)(bytes.data(), sign * (std::int64_t{1} << shift), cells);
+}
+
+std::size_t first_at_least(std::span<const std::int64_t> cells, std::int64_t least) {
+  return HWY_DYNAMIC_DISPATCH(find_first)(cells, least);
+}
+
+void mark_at_least(std::span<const std::int64_t> cells, std::int64_t least, std::span<std::uint8_t> marks) {
+  TH_CHECK(marks.size() == cells.size());
+  HWY_DYNAMIC_DISPATCH(mark_each)(cells, least, marks.data());
+}
+
+bool move_new_marks(std::span<std::uint8_t> marks, std::span<std::uint8_t> all) {
+  TH_CHECK(marks.size() == all.size());
+  return HWY_DYNAMIC_DISPATCH(move_marks)(marks.data(), all.data(), marks.size());
 }
 
 std::uint32_t append_floating(std::span<const std::int64_t> values, Bytes& out) {

@@ -18,6 +18,13 @@ bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> c
 // Each value has two bytes, and is shifted left by at most 47 bits.
 bool add_scaled(std::string_view bytes, std::uint32_t shift, int sign, std::span<std::int64_t> cells);
 
+// The place of the first such cell, or their count.
+std::size_t first_at_least(std::span<const std::int64_t> cells, std::int64_t least);
+// A *mark* is a byte of 0 or 1, and there is one for each cell. This sets those of such cells, and leaves the others.
+void mark_at_least(std::span<const std::int64_t> cells, std::int64_t least, std::span<std::uint8_t> marks);
+// Adds the marks to all, and leaves only those that were not there. False if none is left.
+bool move_new_marks(std::span<std::uint8_t> marks, std::span<std::uint8_t> all);
+
 // A *run* is a byte with the width of its values, and then those. The second takes one from untrusted bytes.
 void append_run(std::span<const std::int64_t> values, Bytes& out);
 std::optional<abi::Ints> take_run(std::string_view& bytes, std::size_t count);

@@ -280,33 +280,6 @@ TEST(OrderRunner, AHostKeepsItsSumsWhenItGainsOrLosesAPartition) {
   }
 }
 
-TEST(OrderRunner, BeforeTheLevelOfSketchesATopIsAbridgedToItsWatchedKeys) {
-  const std::uint64_t made_whole_before = probe_counter("sums.top_made_whole");
-  int abridged = 0;
-  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Host host(seed);
-    host.env().level = disclosure::kSketchLevel - 1;
-    host.world().limits().block_rows = 256;
-    if (seed % 2 == 0) copy_recent_rows(host);
-    host.make_cold();
-    const auto route = static_cast<std::uint32_t>(seed % kRoutes);
-    host.keep_sums(Host::job_for(route, R"("k":2)"));
-    for (int step = 0; step < 40; ++step) {
-      host.insert(host.below(kSpan));
-      host.erase(host.below(host.clock()));
-      const OrderRun::Outcome outcome =
-          host.expect_same_with_runner(Host::job_for(route, random_window(host)), host.versions(seed % kPartitions));
-      ASSERT_TRUE(decode<disclosure::Reply>(outcome.disclosure.value().reply).value().sketches->empty());
-      const auto& kept = outcome.disclosure->kept;
-      abridged += kept && !kept->abridgement().unlisted.empty() ? 1 : 0;
-    }
-  }
-  const std::uint64_t made_whole = probe_counter("sums.top_made_whole") - made_whole_before;
-  EXPECT_GT(made_whole, 0);
-  EXPECT_GT(abridged, made_whole);
-}
-
 TEST(OrderRunner, ABurstOnAColdHostBuildsOnItself) {
   int mostly_reused = 0;
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {

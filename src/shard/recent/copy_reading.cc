@@ -26,7 +26,6 @@ CopyReading::CopyReading(Env& env, const OrderRun::Setup& setup, const sums::Sub
     : env_(env),
       setup_(setup),
       subject_(subject),
-      scope_(scope),
       moment_(*scope.moment),
       view_(view),
       shape_(moment_.members()[0].table->layout->shape),
@@ -194,8 +193,7 @@ Result<> CopyReading::read_open_buckets() {
 Result<Disclosure> CopyReading::disclose() {
   const Job& job = setup_.job;
   Bytes bytes = TH_TRY(cells_->partial(sums_, peaks_[0], job.ranks));
-  const auto table_of = [this](std::size_t shard) { return moment_.members()[shard].table; };
-  if (tops_) return tops_->finish(std::move(bytes), sums::whole_unless_sketched(env_, setup_, table_of, scope_.moment));
+  if (tops_) return tops_->finish(std::move(bytes));
   Partial partial;
   TH_TRY(partial.add(std::move(bytes), job.budget));
   return std::move(partial).disclose(setup_.order.sources, job.budget, job.forecast);

@@ -49,7 +49,6 @@ class CopyReading final : EmitSink {
   Env& env_;
   const OrderRun::Setup& setup_;
   const sums::Subject& subject_;
-  const timeline::Scope& scope_;
   const timeline::Moment& moment_;
   const CopyKeeper::View& view_;
   const Sheet::ShapePtr& shape_;

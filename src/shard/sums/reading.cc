@@ -269,9 +269,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
   }
   Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, ranks(), setup_.counted));
   if (tops_) {
-    const auto table_of = [this](std::size_t shard) { return tables_[shard]; };
-    outcome.disclosure =
-        TH_TRY(tops_->finish(std::move(bytes), whole_unless_sketched(env_, setup_, table_of, setup_.pinned)));
+    outcome.disclosure = TH_TRY(tops_->finish(std::move(bytes)));
     return outcome;
   }
   Partial partial;

@@ -137,6 +137,7 @@ void PlacedRows::append_to(PlacedColumns& columns, std::uint32_t rows) const {
 }
 
 Result<> TopCells::add(const PlacedColumn& placed, rows::Run run, const std::uint64_t* mask, int sign) {
+  highest_.clear();
   bool overflows = false;
   const auto add_rows = [&, cells = cells_.data(), places = &placed.cells[run.begin]](const auto* values, auto adds) {
     const auto add_row = [&](std::uint32_t at) {
@@ -155,6 +156,7 @@ Result<> TopCells::add(const PlacedColumn& placed, rows::Run run, const std::uin
 }
 
 void TopCells::add(const PlacedRows& placed, std::span<const std::uint32_t> rows) {
+  highest_.clear();
   std::int64_t* const cells = cells_.data();
   for (const PlacedRows::Column& column : placed.columns_) {
 #pragma GCC unroll 4
@@ -169,7 +171,12 @@ Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known, TopE
     TH_ENSURE(is_of(top, emitted), "a list of watched keys is of the function that runs");
     place(top, emitted, known != nullptr ? &known->by_code[number] : nullptr, slots);
     if (!(sign > 0 ? add_top<1> : add_top<-1>)(top, emitted, slots, cells_.data())) return beyond_64_bits();
-    if (extract != nullptr) extract->add(number, emitted, std::span(slots).first(emitted.keys[top.tally].size()));
+    const std::span<const std::uint32_t> placed = std::span(slots).first(emitted.keys[top.tally].size());
+    if (extract != nullptr) extract->add(number, emitted, placed);
+    for (const std::uint32_t slot : sign > 0 && !highest_.empty() ? placed : placed.first(0)) {
+      const std::size_t cell = top.first_cell + slot;
+      if (cells_[cell] > highest_[number].sum && slot >= top.list.size()) highest_[number] = {cell, cells_[cell]};
+    }
     ++number;
   }
   return {};
@@ -177,11 +184,13 @@ Result<> TopCells::add(const Emitted& emitted, int sign, KnownSlots* known, TopE
 
 Result<> TopCells::add(const TopCells& other) {
   TH_ENSURE(other.layout_->edition() == layout_->edition(), "sums that are added up watch the same keys");
+  highest_.clear();
   is_rounded_ |= other.is_rounded_;
   return add_exactly(other.cells_, cells_) ? Result<>() : beyond_64_bits();
 }
 
 Result<> TopCells::add(std::string_view record, int sign) {
+  highest_.clear();
   bool fits = true;
   const bool is_sound = for_each_run(*layout_, std::span(cells_), [&](std::span<std::int64_t> run, bool are_buckets) {
     if (record.empty()) return false;
@@ -211,6 +220,7 @@ Result<> TopCells::round_up_buckets(std::span<TopCells* const> members) {
     const auto shift = static_cast<int>(std::bit_width(static_cast<std::uint64_t>(highest) >> kScaledBits));
     const std::int64_t below_a_unit = shift <= kMostScaledShift ? (std::int64_t{1} << shift) - 1 : 0;
     for (TopCells* member : members) {
+      member->highest_.clear();
       for (std::int64_t& sum : std::span(member->cells_).subspan(top.first_bucket(), top.list.buckets()))
         sum = (sum + below_a_unit) & ~below_a_unit;
     }
@@ -218,7 +228,22 @@ Result<> TopCells::round_up_buckets(std::span<TopCells* const> members) {
   return {};
 }
 
+Result<std::int64_t> TopCells::highest_bucket(std::size_t top) const {
+  if (!highest_.empty() && cells_[highest_[top].cell] == highest_[top].sum) return highest_[top].sum;
+  highest_.clear();
+  decltype(highest_) found;
+  for (const Top& each : layout_->tops()) {
+    const std::span<const std::int64_t> buckets = cells().subspan(each.first_bucket(), each.list.buckets());
+    const auto [lowest, highest] = extremes_of(buckets);
+    TH_ENSURE(lowest >= 0, "no more rows are taken out of a bucket than it has");
+    found.push_back({each.first_bucket() + first_at_least(buckets, highest), highest});
+  }
+  highest_ = std::move(found);
+  return highest_[top].sum;
+}
+
 void TopCells::clear() {
+  highest_.clear();
   std::ranges::fill(cells_, 0);
   is_rounded_ = false;
 }

@@ -84,10 +84,20 @@ class TopCells {
 
   // See TopLayout::Top.
   std::span<const std::int64_t> cells() const { return cells_; }
+  // Of the top with this number. It fails if a bucket is negative. A few emitted rows later, it reads few cells again.
+  Result<std::int64_t> highest_bucket(std::size_t top) const;
+  std::uint64_t size_bytes() const { return sizeof *this + std::span(cells_).size_bytes(); }
 
  private:
+  // No bucket of a top has more than `sum`, which is what this cell had.
+  struct Highest {
+    std::size_t cell = 0;
+    std::int64_t sum = 0;
+  };
+
   const TopLayout* layout_;
   std::vector<std::int64_t> cells_;
+  mutable absl::InlinedVector<Highest, 1> highest_;  // By top, or empty.
   bool is_rounded_ = false;
 };
 

@@ -1,5 +1,7 @@
 #include "shard/sums/top_opened.h"
 
+#include <ranges>
+
 #include "partial/column_loops.h"
 
 namespace th::sums {
@@ -119,58 +121,35 @@ Result<> OpenedKeys::add(const abi::TallyView& entries, rows::Run rows, int sign
   return fits ? Result<>() : beyond_64_bits();
 }
 
-Result<> OpenedKeys::add_watched(std::span<const TopCells> groups, std::int64_t least, const OpenBuckets* open) {
-  const abi::TallyView& watched = top_->list.keys();
-  // By slot: the cells in which it has some sum.
-  std::vector<const std::int64_t*> holders(watched.size());
-  bool has_two = false;
-  for (const TopCells& group : groups) {
-    for (std::uint32_t measure = 0; measure < top_->measures; ++measure) {
-      const std::int64_t* const cells = group.cells().data();
-      for (std::uint32_t slot = 0; slot < holders.size(); ++slot) {
-        const bool holds = cells[top_->cell_of(measure) + slot] != 0;
-        has_two |= holds && holders[slot] != nullptr && holders[slot] != cells;
-        holders[slot] = holds ? cells : holders[slot];
-      }
-    }
-  }
-  if (has_two) return fail(Code::failed, "function_trapped", "a top has two sums for one key");
-  const auto take = [&](std::uint32_t slot, std::uint32_t number) {
-    std::int64_t* const sums = sums_of(number);
-    for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
-      sums[measure] = holders[slot] != nullptr ? holders[slot][top_->cell_of(measure) + slot] : 0;
-    if (holders[slot] != nullptr || !counts_watched_) sums[top_->measures] = holders[slot] != nullptr ? 1 : 0;
+std::span<const std::uint32_t> OpenedKeys::slots() {
+  const auto numbers = std::views::iota(static_cast<std::uint32_t>(slots_.size()), keys_.size());
+  if (numbers.empty()) return slots_;
+  slots_.resize(keys_.size());
+  const auto place_by = [&](auto key_of) {
+    const auto keys = numbers | std::views::transform(std::bind_front(key_of, &keys_));
+    top_->list.place(std::vector(keys.begin(), keys.end()), &slots_[numbers[0]]);
   };
-  const KeySet::Matches met = keys_.size() > 0 ? keys_.find(watched) : KeySet::Matches();
-  for (std::size_t at = 0; at < met.rows.size(); ++at) take(met.rows[at], met.numbers[at]);
-  for (std::uint32_t slot = 0; slot < holders.size(); ++slot) {
-    if (holders[slot] == nullptr || holders[slot][top_->first_cell + slot] < least) continue;
-    if (open != nullptr && !open->has(id_of(watched, slot))) continue;
-    take(slot, keys_.kind() == abi::KeyKind::bytes ? keys_.insert(watched.bytes_key(slot))
-                                                   : keys_.insert(watched.keys.narrow(slot)));
-  }
-  return {};
+  keys_.kind() == abi::KeyKind::integer ? place_by(&KeySet::integer) : place_by(&KeySet::text);
+  return slots_;
 }
 
-std::size_t OpenedKeys::positive_keys() const {
-  std::size_t count = 0;
-  for (std::size_t at = 0; at < sums_.size(); at += width()) count += sums_[at] > 0 ? 1 : 0;
-  return count;
+void OpenedKeys::retain(const OpenBuckets& open) {
+  TallyRows numbers;
+  std::vector<std::int64_t> sums;
+  for (std::uint32_t number = 0; number < keys_.size() && !open.by_bucket.empty(); ++number) {
+    if (!has_rows(number)) continue;
+    if (!open.has(keys_.kind() == abi::KeyKind::integer ? keys_.integer(number) : id_of(keys_.text(number)))) continue;
+    numbers.push_back(number);
+    sums.insert(sums.end(), sums_of(number), sums_of(number) + width());
+  }
+  keys_ = keys_.subset(numbers);
+  sums_ = std::move(sums);
+  slots_ = {};
 }
 
-void OpenedKeys::write(TallyWriter& out, const abi::TallyHeader& header, Which which) const {
-  const auto sum = [this](std::uint32_t row, std::uint32_t measure) { return sums_[row * width() + measure]; };
-  TallyRows rows = first_rows(keys_.size());
-  std::erase_if(rows, [&](std::uint32_t row) { return sum(row, top_->measures) == 0; });
-  if (which == Which::best && rows.size() > header.keep) {
-    std::ranges::nth_element(rows, rows.begin() + header.keep, [&](std::uint32_t a, std::uint32_t b) {
-      return sum(a, 0) != sum(b, 0) ? sum(a, 0) > sum(b, 0) : keys_.less(a, b);
-    });
-    rows.resize(header.keep);
-  }
-  keys_.write(out, header, top_->measures, rows);
-  for (std::uint32_t measure = 0; measure < top_->measures; ++measure)
-    out.column(abi::Merge::sum, rows.size(), [&](std::size_t at) { return sum(rows[at], measure); });
+std::uint64_t OpenedKeys::size_bytes() const {
+  constexpr std::uint64_t kIndexBytes = 40;  // For each key.
+  return keys_.size() * kIndexBytes + keys_.key_bytes() + sums_.capacity() * sizeof sums_[0];
 }
 
 }  // namespace th::sums

@@ -15,7 +15,8 @@ struct OpenBuckets {
   bool has(std::int64_t id) const { return by_bucket[bucket_of(id, bits)] != 0; }
 };
 
-// The exact sums of the keys of one top's open buckets. A `sign` is 1 or -1. One thread.
+// The exact sums of the keys of one top's open buckets. Those of watched keys are of no use, but for the count of their
+// entries. A `sign` is 1 or -1. One thread.
 class OpenedKeys {
  public:
   // The top outlives it.
@@ -26,17 +27,19 @@ class OpenedKeys {
   Result<> add(const abi::TallyView& entries, rows::Run rows, int sign, const OpenBuckets& open);
   // Says that the watched keys were left out, as an extract may do, so their entries are no longer counted.
   void lack_watched() { counts_watched_ = false; }
-  // Comes once, after all of those. Gives the watched keys their sums in these cells, and takes in the others of them
-  // that have a sum, at least this score and an open bucket. `open` may be null. It fails if two groups have one key.
-  Result<> add_watched(std::span<const TopCells> groups, std::int64_t least, const OpenBuckets* open);
-  // Whether it has every key with rows that add_watched() was to take, even if all its sums are zero.
+  // Whether it has every watched key with rows in an open bucket, even if all its sums are zero.
   bool counts_watched() const { return counts_watched_; }
-  std::size_t positive_keys() const;
+  // Forgets the keys that have no rows, and those of other buckets.
+  void retain(const OpenBuckets& open);
+
+  const KeySet& keys() const { return keys_; }
+  // These three are by the number of a key.
+  std::int64_t sum(std::uint32_t number, std::uint32_t measure) const { return sums_[number * width() + measure]; }
+  bool has_rows(std::uint32_t number) const { return sum(number, top_->measures) != 0; }
+  std::span<const std::uint32_t> slots();
 
   Footprint footprint() const { return {keys_.size(), keys_.key_bytes() + std::span(sums_).size_bytes()}; }
-  // Writes the keys that have rows. Of those, `best` takes only the header's `keep`.
-  enum class Which : std::uint8_t { all, best };
-  void write(TallyWriter& out, const abi::TallyHeader& header, Which which) const;
+  std::uint64_t size_bytes() const;
 
  private:
   std::size_t width() const { return top_->measures + 1; }
@@ -47,7 +50,8 @@ class OpenedKeys {
 
   const TopLayout::Top* top_;
   KeySet keys_;
-  std::vector<std::int64_t> sums_;  // For each key, its measures and the count of its entries.
+  std::vector<std::int64_t> sums_;    // For each key, its measures and the count of its entries.
+  std::vector<std::uint32_t> slots_;  // In the WatchList. It may end early.
   bool counts_watched_ = true;
 };
 

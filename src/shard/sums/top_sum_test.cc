@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/check.h"
 #include "partial/lexicon.h"
 #include "partial/merged.h"
 #include "shard/sums/top_test_hosts.h"
@@ -103,6 +104,25 @@ TEST(TopSum, EveryCallGivesTheExactTop) {
   }
   EXPECT_EQ(ways.size(), 13);
   for (const auto& [way, calls] : ways) EXPECT_GE(calls, 8) << way;
+}
+
+TEST(TopSum, CallsThatStartFromTheLastGiveTheExactTop) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    Case drawn(seed);
+    for (TopHost& host : drawn.hosts) host.kept = std::make_shared<TopHost::Kept>();
+    for (int round = 0; round < 8; ++round) {
+      const TopCall call = call_top(drawn.function, drawn.hosts, drawn.pick({0, 0, 2}));
+      ASSERT_EQ(call.partial, exact_top(drawn.function, drawn.hosts)) << seed << " in round " << round;
+      if (drawn.random() % 4 == 0) drawn.function.keep = drawn.pick({1U, 3U, 10U});
+      for (std::uint32_t number = 0; number < drawn.partitions; ++number) {
+        Sums& rows = drawn.hosts[number % drawn.hosts.size()].partitions[number / drawn.hosts.size()].rows;
+        rows.erase(rows.begin(), rows.begin() + std::min(std::ssize(rows), drawn.pick({0L, 2L, 30L, 300L})));
+        std::ranges::copy(drawn.draw(drawn.pick({0, 2, 30, 200}), number), std::back_inserter(rows));
+      }
+    }
+  }
+  for (const char* probe : {"sums.top_was_open", "sums.top_opened_further", "sums.opened_tidied"})
+    EXPECT_GT(probe_counts()[probe], 50U) << probe;
 }
 
 TEST(TopSum, ThoseCallsShowAWrongBoundOrSum) {

@@ -83,8 +83,15 @@ struct TopHost {
     Sums others;  // In its records, but dead or outside the window.
   };
 
+  // What the last order has left, and the rows that each partition had then.
+  struct Kept {
+    std::optional<TopSum::State> state;
+    std::vector<Sums> rows;
+  };
+
   std::vector<Partition> partitions;
   std::shared_ptr<const TopLayout> layout;  // Null if it has no sums.
+  std::shared_ptr<Kept> kept = nullptr;     // Null if each order starts afresh.
 
   Sums rows() const {
     Sums all;
@@ -100,13 +107,20 @@ struct TopHost {
       setup.shards.push_back({setup.shards.size(), nullptr});
       setup.order.targets.partitions.emplace_back(partition.number);
     }
-    TopSum sum(setup, *layout);
-    for (std::size_t shard = 0; shard < partitions.size(); ++shard) TH_TRY(add_records(function, sum, shard));
+    std::optional<TopSum::State> state = kept ? std::exchange(kept->state, {}) : std::nullopt;
+    const bool moves = state.has_value();
+    TopSum sum(setup, *layout, /*pools_shards=*/false, std::move(state).value_or(TopSum::State()));
+    for (std::size_t shard = 0; shard < partitions.size(); ++shard)
+      TH_TRY(moves ? add_changes(function, sum, shard) : add_records(function, sum, shard));
     TH_TRY(sum.open());
     for (std::size_t shard = 0; shard < partitions.size(); ++shard) {
       if (sum.is_open(shard)) TH_TRY(add_extract(function, sum, shard));
     }
-    return sum.finish(function.tally({}, function.keep));
+    Result<Disclosure> told = sum.finish(function.tally({}, function.keep));
+    if (!kept) return told;
+    *kept = {std::move(sum).release()};
+    for (const Partition& partition : partitions) kept->rows.push_back(partition.rows);
+    return told;
   }
 
  private:
@@ -134,6 +148,17 @@ struct TopHost {
     }
     TH_TRY(function.emit(cut.edge, [&](const Emitted& emitted) { return sum.add(emitted, 1, shard); }));
     return function.emit(cut.dead, [&](const Emitted& emitted) { return sum.add(emitted, -1, shard); });
+  }
+
+  Result<> add_changes(const TopFunction& function, TopSum& sum, std::size_t shard) const {
+    std::array both{partitions[shard].rows, kept->rows[shard]};
+    std::ranges::for_each(both, std::ranges::sort);
+    for (const int sign : {1, -1}) {
+      Sums rows;
+      std::ranges::set_difference(both[sign > 0 ? 0 : 1], both[sign > 0 ? 1 : 0], std::back_inserter(rows));
+      TH_TRY(function.emit(rows, [&](const Emitted& emitted) { return sum.add(emitted, sign, shard); }));
+    }
+    return {};
   }
 
   Result<> add_extract(const TopFunction& function, TopSum& sum, std::size_t shard) const {
