@@ -297,6 +297,7 @@ void Execution::follow(Result<Next> next) {
   if (!pin_plan()) return start_over(/*catalog_is_fresh=*/false);
   scope_.budget = plan_budget(scope_, plan_.stage, env_.limits);
   set_forecast(plan_, parts_.forecasts.find(scope_, plan_));
+  is_guess_ = true;
   replies_ = Scatter::Replies::usual;
   await_swaps();
 }
@@ -380,10 +381,11 @@ void Execution::gather() {
   }
   outcome_.timing.scan_us += lap();
   gather_ =
-      std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, plan_.forecast, setup_.deadline,
+      std::make_unique<Gather>(env_, parts_.waves, *scatter_, scope_.budget, plan_.forecast, is_guess_, setup_.deadline,
                                std::bind_front(&Execution::merge, this), [this](Result<Combiner::Finished> finished) {
                                  if (!finished) return on_plan_failed(std::move(finished).error());
                                  parts_.forecasts.remember(scope_, plan_, finished->forecast);
+                                 parts_.forecasts.remember_guess(scope_, plan_, finished->guess);
                                  reduce(std::move(finished->partial));
                                });
 }
@@ -398,6 +400,7 @@ void Execution::on_plan_failed(Error error) {
     outcome_.timing.merge_us += lap();
     outcome_.timing.network_bytes += scatter_->network_bytes();
     set_forecast(plan_, *gather_->next_forecast());
+    is_guess_ = false;
     return scatter(grouping_);
   }
   if (!is_too_large(error) || (gather_ && gather_->can_never_fit())) return refuse(std::move(error));

@@ -165,6 +165,7 @@ class Execution : public std::enable_shared_from_this<Execution> {
   BoundPlan plan_;
   Scatter::Grouping grouping_ = Scatter::Grouping::stand_ins_apart;
   Scatter::Replies replies_ = Scatter::Replies::usual;
+  bool is_guess_ = true;              // The plan has not run again for its sketches.
   std::unique_ptr<Pinning> pinning_;  // Null for a call of one plan.
   std::unique_ptr<Scatter> scatter_;
   std::unique_ptr<Gather> gather_;

@@ -3,12 +3,15 @@
 #include <array>
 
 #include "base/codec.h"
+#include "partial/focus.h"
 #include "query/query.h"
 
 namespace th {
 namespace {
 
 constexpr std::uint64_t kEntryBytes = 64;
+constexpr int kUsesOfAGuess = 32;
+constexpr std::uint64_t kCapacityForEachGuessed = 4;
 
 // A route keeps its forecasts through a deploy, or all its tops would need more rounds at once. One that does not fit
 // the new version is of no use, and does no harm.
@@ -52,6 +55,11 @@ std::array<std::uint64_t, 4> topics_of(std::uint64_t stage, const BoundPlan& pla
   return {checksum(encode(bounds), question), question, rows, stage};
 }
 
+std::uint64_t topic_of_guess(std::uint64_t stage, const CallScope& scope, const BoundPlan& plan) {
+  const Digest& artifact = scope.version->native;
+  return checksum({reinterpret_cast<const char*>(artifact.data()), sizeof artifact}, topics_of(stage, plan)[0]);
+}
+
 }  // namespace
 
 const Bytes* Forecasts::find(std::uint64_t topic) const {
@@ -61,13 +69,39 @@ const Bytes* Forecasts::find(std::uint64_t topic) const {
   return nullptr;
 }
 
-Bytes Forecasts::find(const CallScope& scope, const BoundPlan& plan) const {
-  const std::uint64_t stage = stage_topic(scope, plan);
+Bytes Forecasts::find_leads(std::uint64_t stage, const BoundPlan& plan) const {
   if (find(stage) == nullptr) return {};
   for (const std::uint64_t topic : topics_of(stage, plan)) {
     if (const Bytes* forecast = find(topic)) return *forecast;
   }
   return {};
+}
+
+Bytes Forecasts::find(const CallScope& scope, const BoundPlan& plan) {
+  const std::uint64_t stage = stage_topic(scope, plan);
+  Bytes leads = find_leads(stage, plan);
+  const auto guess =
+      guessed_stages_.contains(stage) ? guesses_.find(topic_of_guess(stage, scope, plan)) : guesses_.end();
+  if (guess == guesses_.end() || guess->second.uses_left == 0) return leads;
+  --guess->second.uses_left;
+  return with_focus(leads, focus_of(guess->second.forecast));
+}
+
+void Forecasts::remember_guess(const CallScope& scope, const BoundPlan& plan, const Bytes& guess) {
+  if (guess.empty() && (plan.forecast.empty() || guesses_.empty())) return;
+  const std::uint64_t stage = stage_topic(scope, plan);
+  const std::uint64_t topic = topic_of_guess(stage, scope, plan);
+  if (const auto last = guesses_.extract(topic)) guess_bytes_ -= kEntryBytes + last.mapped().forecast.size();
+  const std::uint64_t size_bytes = kEntryBytes + guess.size();
+  if (guess.empty() || size_bytes > capacity_bytes_ / kCapacityForEachGuessed) return;
+  if (guess_bytes_ + kEntryBytes * guessed_stages_.size() + size_bytes > capacity_bytes_ / kCapacityForEachGuessed) {
+    guesses_.clear();
+    guessed_stages_.clear();
+    guess_bytes_ = 0;
+  }
+  guess_bytes_ += size_bytes;
+  guesses_[topic] = {guess, kUsesOfAGuess};
+  guessed_stages_.insert(stage);
 }
 
 void Forecasts::remember(const CallScope& scope, const BoundPlan& plan, const Bytes& forecast) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "partial/focus.h"
 
 namespace th {
 namespace {
@@ -47,6 +48,26 @@ TEST_F(ForecastsTest, AWindowThatSlidesKeepsItsOwn) {
   EXPECT_EQ(forecasts_.find(scope_, window(9005, 9105)), "short");
   EXPECT_EQ(forecasts_.find(scope_, window(8000, 8100)), "earlier");
   EXPECT_EQ(forecasts_.find(scope_, window(7, 7)), "long");
+}
+
+TEST_F(ForecastsTest, AGuessIsOnlyForTheSameRowsAndArtifactAndEndsUnlessItIsRenewed) {
+  const Bytes guess = with_focus({}, {.openings = {{.floor = 7}}});
+  BoundPlan guessed = plan(0, 1);
+  forecasts_.remember_guess(scope_, guessed, guess);
+  EXPECT_EQ(forecasts_.find(scope_, plan(1, 1)), "");
+  EXPECT_EQ(forecasts_.find(scope_, plan(0, 2)), "");
+  version_.native[0] = 1;
+  EXPECT_EQ(forecasts_.find(scope_, guessed), "");
+  version_.native[0] = 0;
+  int uses = 0;
+  while (uses < 1000 && forecasts_.find(scope_, guessed) == guess) ++uses;
+  EXPECT_TRUE(uses > 1 && uses < 1000) << uses;
+
+  forecasts_.remember_guess(scope_, guessed, guess);
+  guessed.forecast = forecasts_.find(scope_, guessed);
+  EXPECT_EQ(guessed.forecast, guess);
+  forecasts_.remember_guess(scope_, guessed, "");
+  EXPECT_EQ(forecasts_.find(scope_, guessed), "");
 }
 
 TEST_F(ForecastsTest, TopicsOutOfUseAreForgotten) {

@@ -17,8 +17,8 @@ void count_rerun(Env& env, const disclosure::Focus& focus) {
 
 }  // namespace
 
-Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
-               Offload offload, Done<Combiner::Finished> done)
+Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, bool is_guess,
+               Instant deadline, Offload offload, Done<Combiner::Finished> done)
     : env_(env),
       waves_(waves),
       scatter_(scatter),
@@ -38,12 +38,17 @@ Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budg
     parts_.push_back(part);
     work_->reports.push_back(scatter.parts()[part].report);
   }
-  step([forecast = std::move(forecast), expected = scatter.partitions()](Work& work) -> Result<Combiner::Step> {
+  step([forecast = std::move(forecast), is_guess,
+        expected = scatter.partitions()](Work& work) -> Result<Combiner::Step> {
     TH_TRY(check_coverage(expected, work.reports));
     std::vector<std::string_view> replies;
     replies.reserve(work.reports.size());
-    for (const auto& report : work.reports) replies.emplace_back(*report->partial);
-    return work.combiner.start(replies, forecast);
+    Combiner::Context context{.rows = 0, .is_guess = is_guess};
+    for (const auto& report : work.reports) {
+      replies.emplace_back(*report->partial);
+      context.rows += report->rows;
+    }
+    return work.combiner.start(replies, forecast, context);
   });
 }
 

@@ -15,9 +15,10 @@ class Gather final : Waves::Asker {
   // Runs the first on a worker, and hands its outcome to the second on the loop.
   using Offload = Fn<void(Fn<Result<Combiner::Step>()>, Done<Combiner::Step>)>;
 
-  // Calls `done` at most once, as the last thing that it does. The references outlive it.
-  Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, Instant deadline,
-         Offload offload, Done<Combiner::Finished> done);
+  // Calls `done` at most once, as the last thing that it does. The references outlive it. See Combiner::Context for
+  // `is_guess`.
+  Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budget, Bytes forecast, bool is_guess,
+         Instant deadline, Offload offload, Done<Combiner::Finished> done);
   ~Gather() override;
 
   std::uint64_t network_bytes() const { return network_bytes_; }

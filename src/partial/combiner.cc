@@ -87,6 +87,7 @@ struct Combiner::State {
   bool slices_are_finest = false;  // What each holds then depends on the rows alone.
   bool winners_are_too_large = false;
   std::optional<Bytes> next_forecast;
+  Bytes guess;
 };
 
 // The sum of a tally's sketches is a source that answers no question, so the proof may only name keys that it has told.
@@ -357,7 +358,7 @@ Result<Combiner::Step> Combiner::State::finish() {
   TH_TRY(std::move(sound));
   winners_are_too_large = folded_bytes > intake.bytes_left() && partial.size() > intake.budget().call_bytes;
   if (winners_are_too_large) return intake.over_the_cap();
-  return Finished{std::move(partial), forecaster.encode()};
+  return Finished{std::move(partial), forecaster.encode(), std::move(guess)};
 }
 
 Combiner::Combiner(const abi::Budget& budget) : state_(std::make_unique<State>(Intake(budget))) {}
@@ -365,10 +366,13 @@ Combiner::Combiner(Combiner&&) noexcept = default;
 Combiner& Combiner::operator=(Combiner&&) noexcept = default;
 Combiner::~Combiner() = default;
 
-Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies, std::string_view forecast) {
+Result<Combiner::Step> Combiner::start(std::span<const std::string_view> replies, std::string_view forecast,
+                                       Context context) {
   *state_ = State{Intake(state_->intake.budget()), Bytes(forecast)};
   TH_TRY(state_->intake.take_replies(replies));
-  if (const auto focus = TH_TRY(weigh_sketches(state_->intake, forecast))) return state_->run_again(*focus);
+  const SketchVerdict verdict = TH_TRY(weigh_sketches(state_->intake, forecast, context));
+  if (verdict.again) return state_->run_again(*verdict.again);
+  if (!verdict.guess.openings.empty()) state_->guess = with_focus({}, verdict.guess);
   state_->intake.note_forecast(forecast);
   for (auto& [position, evidence] : state_->intake.spanning()) state_->spanning.emplace(position, TopK(evidence));
   for (const auto& [position, holders] : state_->intake.withheld()) {

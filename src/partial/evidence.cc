@@ -16,8 +16,7 @@ Result<> Evidence::learn(std::size_t source, const abi::TallyView& told, const d
   if (from.hosts == 0) {
     TH_ENSURE(!rest.as_before, "a source's first reply says what it holds back");
     from.hosts = std::max(rest.hosts, 1U);
-    told_forecast_ &= rest.told_forecast || rest.keys == 0;
-    unsure_.insert(unsure_.end(), rest.unsure.begin(), rest.unsure.end());
+    told_forecast_ &= (rest.told_forecast || rest.keys == 0) && rest.unsure.empty();
   }
   if (!rest.as_before) {
     from.hints = TH_TRY(read_hints(rest.hints));
@@ -85,13 +84,9 @@ void Evidence::note_looked_up(const abi::TallyView& names) {
 }
 
 void Evidence::note_forecast(const abi::TallyView& names) {
-  std::ranges::sort(unsure_);
-  unsure_.erase(std::ranges::unique(unsure_).begin(), unsure_.end());
   if (!told_forecast_) return;
   const KeySet::Matches found = known_.keys().find(names);
-  for (std::size_t i = 0; i < found.rows.size(); ++i) {
-    if (!std::ranges::binary_search(unsure_, found.rows[i])) looked_up_[found.numbers[i]] = true;
-  }
+  for (const std::uint32_t number : found.numbers) looked_up_[number] = true;
 }
 
 Evidence::Bounds Evidence::bound() const {

@@ -61,7 +61,6 @@ class Evidence {
   std::uint32_t hosts() const;
   // As in a Rest, for all the sources together.
   bool told_forecast() const { return told_forecast_; }
-  const TallyRows& unsure() const { return unsure_; }
   // Of all the sources' tallies, told or not.
   std::uint64_t total_keys() const;
   std::uint64_t bytes_per_key() const { return bytes_per_key_; }
@@ -76,7 +75,6 @@ class Evidence {
   std::vector<Source> sources_;
   std::vector<bool> looked_up_;  // By key.
   bool told_forecast_ = true;
-  TallyRows unsure_;
   std::uint64_t bytes_per_key_ = 1;
 };
 

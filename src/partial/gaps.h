@@ -14,9 +14,8 @@ Result<> check_keys_are_new(MergedTally& known, const abi::TallyView& told);
 // Of a local top: the score of the last known winner, or kBelowAll if there are too few keys.
 Int128 bar_of(const MergedTally& known);
 
-// The sources whose best keys of one local top may be incomplete (see Abridgement) or were too large for a first reply,
-// each with the most that a missing key can score. A gap matters only if that reaches the bar, and one answer closes
-// it.
+// The sources whose best keys of one local top were too large for a first reply, each with the most that a missing key
+// can score. A gap matters only if that reaches the bar, and one answer closes it.
 class Gaps {
  public:
   // `known` holds what the sources told, and outlives this object.

@@ -9,8 +9,7 @@
 namespace th {
 
 // The tallies of one partial that a host has held back, wholly or in part, and its answers to probes and slices of
-// them. A slice gets the tallies, as abridged ones may have been made whole meanwhile. Answers are safe from any
-// thread.
+// them. Answers are safe from any thread.
 class HeldTallies {
  public:
   void hold(std::uint32_t position) { held_.try_emplace(position); }

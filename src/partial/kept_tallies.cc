@@ -1,8 +1,6 @@
 #include <algorithm>
 
-#include "base/check.h"
 #include "base/codec.h"
-#include "base/ensure.h"
 #include "partial/held_tallies.h"
 #include "partial/merged.h"
 #include "partial/partial.h"
@@ -54,8 +52,7 @@ Result<KeySet> names_in(const disclosure::Ask& ask, const abi::TallyView& tally)
   return names;
 }
 
-Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgement& abridgement,
-                        const std::vector<disclosure::Ask>& asks) {
+Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const std::vector<disclosure::Ask>& asks) {
   disclosure::Reply reply;
   Bytes told;
   TallyWriter out(asks.size(), {&told});
@@ -70,92 +67,18 @@ Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const Abridgeme
     const TallyRows named = TH_TRY(names_in(ask, tally)).find(tally).rows;
     const auto select = [&](auto score) { return select_asked(tally, ask, named, score, rest); };
     write_rows(out, tally, tally.columns[0].values.visit(select));
-    if (const auto* unlisted = abridgement.of(ask.tally)) rest.add(unlisted->keys, unlisted->ceiling);
   }
   reply.partial = told;
   return encode(reply);
 }
 
-bool needs_whole(std::span<const abi::TallyView> tallies, const Abridgement& abridgement,
-                 const std::vector<disclosure::Ask>& asks) {
-  return std::ranges::any_of(asks, [&](const disclosure::Ask& ask) {
-    const auto* unlisted = abridgement.of(ask.tally);
-    if (unlisted == nullptr || ask.tally >= tallies.size()) return false;
-    const abi::TallyView& tally = tallies[ask.tally];
-    if (tally.header.ranking == abi::Ranking::local || ask.threshold.value() < unlisted->ceiling) return true;
-    const Result<KeySet> names = names_in(ask, tally);
-    const auto absent = read_key_list(unlisted->absent, tally.header.key_kind);
-    return names && names->find(tally).rows.size() + (absent ? names->find(*absent).rows.size() : 0) < names->size();
-  });
-}
-
-bool needs_whole(std::span<const abi::TallyView> /*tallies*/, const Abridgement& abridgement,
-                 const disclosure::Slice& slice) {
-  return std::ranges::any_of(slice.tallies, [&](const auto& each) { return abridgement.of(each.position) != nullptr; });
-}
-
-// A tally with an ordering is never abridged.
-bool needs_whole(std::span<const abi::TallyView> /*tallies*/, const Abridgement& /*abridgement*/,
-                 const disclosure::Probe& /*probe*/) {
-  return false;
-}
-
-// The coordinator was told the leaders and their ceiling, and the whole tallies must bear those out.
-Result<> check_leaders(std::span<const abi::TallyView> listed, const Abridgement& abridgement,
-                       std::span<const abi::TallyView> whole) {
-  TH_ENSURE(whole.size() == listed.size(), "a whole partial has the tallies of the abridged one");
-  for (std::uint32_t position = 0; position < listed.size(); ++position) {
-    const Abridgement::Unlisted* const unlisted = abridgement.of(position);
-    if (unlisted == nullptr || listed[position].header.ranking != abi::Ranking::spanning) continue;
-    MergedTally leaders(listed[position]);
-    TH_TRY(leaders.add(listed[position]));
-    TH_TRY(leaders.expect(whole[position]));
-    const KeySet::Matches found = leaders.keys().find(whole[position]);
-    TH_ENSURE(found.rows.size() >= leaders.keys().size(), "every leader is in the whole tally");
-    for (std::uint32_t row = 0, next = 0; row < whole[position].size(); ++row) {
-      const Int128 sum = whole[position].columns[0].values.wide(row).value();
-      if (next < found.rows.size() && found.rows[next] == row) {
-        TH_ENSURE(sum == leaders.scores()[found.numbers[next++]], "the sum of each leader is exact");
-      } else {
-        TH_ENSURE(sum <= unlisted->ceiling, "no key but the leaders is above their ceiling");
-      }
-    }
-  }
-  return {};
-}
-
 }  // namespace
 
 Result<Bytes> KeptTallies::answer(std::string_view question) const {
-  const auto answer = [this]<class Asked>(const Asked& asked) -> Result<Bytes> {
-    const auto answer_from = [&](std::span<const abi::TallyView> tallies, const Abridgement& abridgement) {
-      if constexpr (std::is_same_v<Asked, std::vector<disclosure::Ask>>) {
-        return answer_to(tallies, abridgement, asked);
-      } else if constexpr (std::is_same_v<Asked, disclosure::Probe>) {
-        return held_->answer(asked);
-      } else {
-        return held_->answer(tallies, asked);
-      }
-    };
-    if (!needs_whole(tallies_->views(), abridgement_, asked)) return answer_from(tallies_->views(), abridgement_);
-    TH_PROBE("top_k.needs_whole");
-    std::call_once(made_whole_, [this] {
-      whole_ = [this]() -> Result<std::shared_ptr<const Tallies>> {
-        std::shared_ptr<const Tallies> whole = TH_TRY(TH_TRY(abridgement_.whole()).freeze());
-        TH_TRY(check_leaders(tallies_->views(), abridgement_, whole->views()));
-        TH_TRY(whole_lease_.adopt(whole->bytes().size()));
-        return whole;
-      }();
-    });
-    if (!whole_) return std::unexpected(whole_.error());
-    // The other tallies stay as they are, since `held_` knows their rows by number.
-    std::vector<abi::TallyView> tallies;
-    for (std::uint32_t position = 0; position < tallies_->views().size(); ++position) {
-      tallies.push_back((abridgement_.of(position) != nullptr ? *whole_ : tallies_)->views()[position]);
-    }
-    return answer_from(tallies, {});
-  };
-  return std::visit(answer, TH_TRY(decode<disclosure::Question>(question)));
+  const auto asked = TH_TRY(decode<disclosure::Question>(question));
+  if (const auto* probe = std::get_if<disclosure::Probe>(&asked)) return held_->answer(*probe);
+  if (const auto* slice = std::get_if<disclosure::Slice>(&asked)) return held_->answer(tallies_->views(), *slice);
+  return answer_to(tallies_->views(), std::get<std::vector<disclosure::Ask>>(asked));
 }
 
 std::uint64_t KeptTallies::size_bytes() const {

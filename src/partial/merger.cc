@@ -150,7 +150,6 @@ disclosure::Rest Merger::State::tell_first(std::uint32_t position, Telling& tell
   disclosure::Rest rest = telling.tell_above(threshold, depth);
   rest.tally = position;
   rest.told_forecast = follows;
-  if (follows) rest.unsure = evidence.unsure();
   first[position] = {telling.rows(), depth.most};
   return rest;
 }

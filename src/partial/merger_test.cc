@@ -13,41 +13,11 @@ namespace {
 
 const abi::Budget kBudget = Limits{}.default_budget;
 
-// A host that lists only some keys of its ranked tallies: mostly the best, under a ceiling that may be loose.
-Result<std::size_t> add_abridged(Tree& tree, const Bytes& output, bool heed, std::mt19937_64& random) {
-  Abridgement abridgement{.whole = [output, calls = std::make_shared<int>()]() -> Result<Partial> {
-    EXPECT_EQ(++*calls, 1);
-    Partial partial;
-    TH_TRY(partial.add(output, kBudget));
-    return partial;
-  }};
-  const Bytes listed = rewrite(TH_TRY(read_tallies(output)), [&](const abi::TallyView& tally) {
-    auto& unlisted = abridgement.unlisted.emplace_back();
-    if (tally.header.ranking == abi::Ranking::none || random() % 4 == 0) return all_rows(tally);
-    TallyRows rows = best_rows(tally, tally.size());
-    unlisted = {kBelowAll / 4096, 1 + tally.size()};
-    std::size_t place = 0;
-    const std::size_t most = random() % (tally.size() + 1);
-    std::erase_if(rows, [&](std::uint32_t row) {
-      if (place++ < most && random() % 16 != 0) return false;
-      unlisted->ceiling = std::max(unlisted->ceiling, tally.columns[0].values.wide(row).value() + random() % 2);
-      return true;
-    });
-    return rows;
-  });
-  return tree.add_host(listed, heed, std::move(abridgement));
-}
-
 // Puts random sets of the nodes behind relays, which may be behind relays in turn. Gives those that are left on top.
 Result<std::vector<std::size_t>> grow(Tree& tree, std::span<const Bytes> outputs, std::mt19937_64& random) {
   const bool all_heed = random() % 8 != 0;
   std::vector<std::size_t> top;
-  const std::uint64_t abridged_of_four = std::array{0, 0, 1, 4}[random() % 4];
-  for (const Bytes& output : outputs) {
-    const bool heed = all_heed || random() % 2 == 0;
-    top.push_back(TH_TRY(random() % 4 < abridged_of_four ? add_abridged(tree, output, heed, random)
-                                                         : tree.add_host(output, heed)));
-  }
+  for (const Bytes& output : outputs) top.push_back(TH_TRY(tree.add_host(output, all_heed || random() % 2 == 0)));
   for (std::uint64_t relays = random() % 6; relays > 0; --relays) {
     if (random() % 3 == 0) std::ranges::shuffle(top, random);
     const auto end = top.begin() + static_cast<std::ptrdiff_t>(random() % (std::min<std::size_t>(top.size(), 8) + 1));
@@ -117,8 +87,8 @@ TEST(Merger, EqualsSortingThroughRandomTreesUnderAnyForecast) {
     }
     if (!forecast.empty()) stale = forecast;
   }
-  for (const char* path : {"top_k.look_up", "top_k.ask_for_all", "top_k.lower_threshold", "top_k.shuffle", "top_k.hint",
-                           "top_k.needs_whole"}) {
+  for (const char* path :
+       {"top_k.look_up", "top_k.ask_for_all", "top_k.lower_threshold", "top_k.shuffle", "top_k.hint"}) {
     EXPECT_GT(probe_counts()[path], 10) << path;
   }
 }
@@ -166,22 +136,6 @@ TEST(Merger, LocalTopsOfAbridgedHostsEqualSorting) {
     ASSERT_TRUE(finished) << "seed " << seed << ": " << finished.error().detail;
     ASSERT_EQ(sums_in(finished->partial), top_by_sorting(hosts, k)) << "seed " << seed;
     ASSERT_LE(tree.costs.rounds, 1) << "seed " << seed;
-  }
-}
-
-TEST(Merger, AnAbridgedHostMakesItsWholePartialOnlyIfAnUnlistedKeyCouldWin) {
-  for (const abi::Ranking ranking : {abi::Ranking::local, abi::Ranking::spanning}) {
-    for (const int ceiling : {50, 100}) {
-      const auto gone = []() -> Result<Partial> { return fail(Code::not_found, "tallies_gone", "it is gone"); };
-      Tree tree(kBudget, 2);
-      const std::size_t abridged =
-          tree.add_host(output_of({{1, 20}}, ranking, 1), true, {{Abridgement::Unlisted{ceiling}}, gone}).value();
-      const std::size_t relay = tree.add_relay({abridged}).value();
-      // As spanning, key 2 may have a refund among the unlisted.
-      const auto finished = tree.settle(std::array{relay, tree.add_host(output_of({{2, 100}}, ranking, 1)).value()});
-      EXPECT_EQ(finished ? "" : finished.error().reason,
-                ranking == abi::Ranking::local && ceiling == 50 ? "" : "tallies_gone");
-    }
   }
 }
 

@@ -29,33 +29,15 @@ TallyRows tell_best(const abi::TallyView& tally, std::size_t count, std::uint64_
   return rows;
 }
 
-// The places in `numbers` of those that were not found.
-TallyRows places_missing(const TallyRows& numbers, const TallyRows& found) {
-  std::vector<bool> here(numbers.size());
-  for (const std::uint32_t number : found) here[number] = true;
-  TallyRows places;
-  for (std::uint32_t place = 0; place < numbers.size(); ++place) {
-    if (!here[numbers[place]]) places.push_back(place);
-  }
-  return places;
-}
-
 // The forecast's keys, and the others that could matter if it holds.
-TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth,
-                        const Abridgement::Unlisted* unlisted, disclosure::Rest& rest) {
+TallyRows tell_expected(const abi::TallyView& tally, const Expected& expected, Depth depth, disclosure::Rest& rest) {
   rest.told_forecast = true;
-  if (tally.size() <= depth.whole && unlisted == nullptr) return all_rows(tally);
+  if (tally.size() <= depth.whole) return all_rows(tally);
   TallyRows rows = best_rows(tally, depth.most + 1);
   KeySet named(tally.header.key_kind);
-  const TallyRows numbers = named.insert(expected.keys);
+  named.insert(expected.keys);
   KeySet::Matches found = named.find_among(tally, rows);
   if (found.rows.size() < named.size()) found = named.find(tally);
-  if (unlisted != nullptr) {
-    TallyRows known = found.numbers;
-    if (const auto absent = read_key_list(unlisted->absent, named.kind()))
-      std::ranges::copy(named.find(*absent).numbers, std::back_inserter(known));
-    rest.unsure = places_missing(numbers, known);
-  }
 
   const auto score = [&](std::uint32_t row) { return tally.columns[0].values.wide(row).value(); };
   Int128 winners = 0;
@@ -78,10 +60,6 @@ Int128 rank_of_row(const abi::TallyView& tally, std::uint32_t row) {
   return rank_of(tally.columns[0].header.merge, tally.columns[0].values.wide(row).value());
 }
 
-bool fills_top_above(const abi::TallyView& tally, const TallyRows& best, Int128 ceiling) {
-  return best.size() == tally.header.keep && rank_of_row(tally, best.back()) > ceiling;
-}
-
 // With the index of the keys.
 std::uint64_t merged_bytes(Footprint footprint) { return footprint.bytes + 2 * Footprint::kKeyBytes * footprint.keys; }
 
@@ -94,26 +72,20 @@ Result<> check_reply_size(std::uint64_t size_bytes, const abi::Budget& budget) {
 struct FirstReply {
   // The rows to tell of a tally with an abi::Rank. If any are held back, it says so in `rests`.
   TallyRows tell(std::uint32_t position, const abi::TallyView& tally, std::vector<disclosure::Rest>& rests) const {
-    const Abridgement::Unlisted* unlisted = abridgement.of(position);
-    if (tally.size() == 0 && unlisted == nullptr) return {};
+    if (tally.size() == 0) return {};
     disclosure::Rest rest{.tally = position};
     TallyRows rows;
     if (tally.header.ranking == abi::Ranking::local) {
       rows = best_rows(tally, tally.header.keep);
-      if (rows_within(tally, rows, share_bytes) < rows.size()) {
-        rest.add(rows.size(), rank_of_row(tally, rows.front()));
-        rows.clear();
-      } else if (unlisted == nullptr || fills_top_above(tally, rows, unlisted->ceiling)) {
-        return rows;
-      }
+      if (rows_within(tally, rows, share_bytes) >= rows.size()) return rows;
+      rest.add(rows.size(), rank_of_row(tally, rows.front()));
+      rows.clear();
     } else {
       rest.bytes_per_key = bytes_per_key(tally);
       const Depth depth = first_depth(tally.header.keep, rest.bytes_per_key, 1, sources, budget);
       const auto expected = Expected::in(forecast, position, tally.header);
-      rows = expected ? tell_expected(tally, *expected, depth, unlisted, rest)
-                      : tell_best(tally, depth.most, share_bytes, rest);
+      rows = expected ? tell_expected(tally, *expected, depth, rest) : tell_best(tally, depth.most, share_bytes, rest);
     }
-    if (unlisted != nullptr) rest.add(unlisted->keys, unlisted->ceiling);
     rests.push_back(std::move(rest));
     return rows;
   }
@@ -121,7 +93,6 @@ struct FirstReply {
   std::uint32_t sources;
   const abi::Budget& budget;
   std::string_view forecast;
-  const Abridgement& abridgement;
   std::uint64_t share_bytes;  // For each tally.
 };
 
@@ -188,9 +159,9 @@ Result<std::shared_ptr<const Tallies>> Partial::freeze() {
 }
 
 Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast,
-                                     Abridgement abridgement, Declared declared) && {
+                                     Declared declared) && {
   if (sources == kUndisclosed) {
-    return Disclosure{{}, std::make_shared<KeptTallies>(TH_TRY(freeze()), std::move(abridgement), nullptr)};
+    return Disclosure{{}, std::make_shared<KeptTallies>(TH_TRY(freeze()), nullptr)};
   }
   if (merged_) TH_TRY(freeze());
   if (!only_) return Disclosure{encode(disclosure::Reply{})};
@@ -202,7 +173,7 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
     return Disclosure{encode(disclosure::Reply{only_->bytes()})};
   }
 
-  const FirstReply first{sources, budget, forecast, abridgement, withholding.bytes_for_a_top()};
+  const FirstReply first{sources, budget, forecast, withholding.bytes_for_a_top()};
   disclosure::Reply reply;
   auto held = std::make_shared<HeldTallies>();
   Bytes told;
@@ -222,7 +193,7 @@ Result<Disclosure> Partial::disclose(std::uint32_t sources, const abi::Budget& b
   // Even a tally that was told whole is kept, since a shuffle reads from hosts alone.
   for (const disclosure::Rest& rest : reply.rests) held->hold(rest.tally);
   if (!held->empty()) {
-    disclosure.kept = std::make_shared<KeptTallies>(std::move(only_), std::move(abridgement), std::move(held));
+    disclosure.kept = std::make_shared<KeptTallies>(std::move(only_), std::move(held));
   }
   return disclosure;
 }

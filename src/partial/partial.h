@@ -23,45 +23,19 @@ class MergedTallies;
 class RunningTally;
 class Tallies;
 
-class Partial;
-
-// What a host's partial leaves out, if it lists only the leading keys of some ranked tallies. Those are exact.
-struct Abridgement {
-  struct Unlisted {
-    abi::Int128 ceiling = 0;  // Any other key is absent, or has at most this in the first column.
-    std::uint64_t keys = 1;   // About how many there are. It sizes later rounds, so better too many than too few.
-    Bytes absent;             // Empty, or a list of keys as in Ask::named, which are known to have no rows here.
-  };
-
-  std::vector<std::optional<Unlisted>> unlisted;  // By position. It may end early.
-  // The partial of the same rows with every key. Called at most once, on any thread, and only for a question that the
-  // listed keys cannot answer. Its error becomes the answer.
-  std::function<Result<Partial>()> whole;
-
-  const Unlisted* of(std::uint32_t position) const {
-    return position < unlisted.size() && unlisted[position] ? &*unlisted[position] : nullptr;
-  }
-};
-
 // The tallies that a host has not told whole, kept for later rounds. Safe from any thread.
 class KeptTallies {
  public:
-  KeptTallies(std::shared_ptr<const Tallies> tallies, Abridgement abridgement, std::shared_ptr<const HeldTallies> held)
-      : tallies_(std::move(tallies)), abridgement_(std::move(abridgement)), held_(std::move(held)) {}
+  KeptTallies(std::shared_ptr<const Tallies> tallies, std::shared_ptr<const HeldTallies> held)
+      : tallies_(std::move(tallies)), held_(std::move(held)) {}
 
   const std::shared_ptr<const Tallies>& listed() const { return tallies_; }
-  const Abridgement& abridgement() const { return abridgement_; }
   Result<Bytes> answer(std::string_view question) const;
-  // Never changes. Whole tallies take a lease of their own when they are made.
   std::uint64_t size_bytes() const;
 
  private:
   const std::shared_ptr<const Tallies> tallies_;
-  const Abridgement abridgement_;
   const std::shared_ptr<const HeldTallies> held_;
-  mutable std::once_flag made_whole_;
-  mutable Result<std::shared_ptr<const Tallies>> whole_;
-  mutable MemoryAccount::Lease whole_lease_;
 };
 
 struct Disclosure {
@@ -105,11 +79,9 @@ class Partial {
 
   // What to tell the coordinator or a relay. About `sources` hosts share the plan. See Combiner::Finished::forecast.
   Result<Disclosure> disclose(std::uint32_t sources, const abi::Budget& budget, std::string_view forecast = {},
-                              Abridgement abridgement = {}, Declared declared = {}) &&;
+                              Declared declared = {}) &&;
 
  private:
-  friend class KeptTallies;
-
   Result<std::shared_ptr<const Tallies>> freeze();
   Result<> add(std::shared_ptr<const Tallies> tallies, const abi::Budget& budget);
   Result<> cover(std::uint64_t size_bytes);
@@ -128,6 +100,14 @@ class Combiner {
     // Which keys lead, if any are known to. Given to all the hosts, relays and the Combiner of a similar call, it
     // usually saves the later rounds. A wrong one cannot change the partial.
     Bytes forecast;
+    // If buckets of sketches had to be opened: a forecast whose focus does that at once, for a call over nearly the
+    // same rows. For other rows it may cost a scan.
+    Bytes guess = {};
+  };
+  // What the coordinator knows beside the replies.
+  struct Context {
+    std::uint64_t rows;  // That matched on all hosts.
+    bool is_guess;       // The forecast's focus comes from an earlier call, and not from an earlier run of this one.
   };
   // Put each question to the KeptTallies or Merger behind that reply, and pass the answers to resume() in the same
   // order.
@@ -155,7 +135,8 @@ class Combiner {
   Combiner& operator=(Combiner&&) noexcept;
   ~Combiner();
 
-  Result<Step> start(std::span<const std::string_view> replies, std::string_view forecast = {});
+  Result<Step> start(std::span<const std::string_view> replies, std::string_view forecast = {},
+                     Context context = {.rows = UINT64_MAX, .is_guess = false});
   Result<Step> resume(std::span<const Bytes> answers);
   // In place of resume(), if a question or a slice has failed. Gives the error back unless another step may fit.
   Result<Step> fall_back(Error error);

@@ -35,10 +35,10 @@ std::string refusal_of(const std::vector<Bytes>& outputs, const abi::Budget& bud
   return refusal(added);
 }
 
-Disclosure disclosed(const Sums& sums, Abridgement abridgement = {}) {
+Disclosure disclosed(const Sums& sums) {
   Partial partial;
   EXPECT_TRUE(partial.add(output_of(sums, abi::Ranking::spanning, 1), kBudget));
-  return std::move(partial).disclose(1, kBudget, {}, std::move(abridgement)).value();
+  return std::move(partial).disclose(1, kBudget).value();
 }
 
 TEST(Partial, AHostThatContradictsItsBoundBreaksAnAssertion) {
@@ -51,22 +51,6 @@ TEST(Partial, AHostThatContradictsItsBoundBreaksAnAssertion) {
   const Bytes told = output_of(others, abi::Ranking::spanning, 1);
   ASSERT_EQ(round.questions.size(), 1);
   EXPECT_EQ(refusal(combiner.resume(std::array{encode(disclosure::Reply{told, {{}}})})), "failed broken_assertion");
-}
-
-TEST(Partial, LeadersThatTheWholeTallyContradictsBreakAnAssertion) {
-  const auto outcome_with = [](const Sums& whole) {
-    const auto make_whole = [&]() -> Result<Partial> {
-      Partial partial;
-      TH_TRY(partial.add(output_of(whole, abi::Ranking::spanning, 1), kBudget));
-      return partial;
-    };
-    const Disclosure host = disclosed({{1, 5}}, {{Abridgement::Unlisted{.ceiling = 10}}, make_whole});
-    return refusal(settle({&host, 1}, kBudget));
-  };
-  EXPECT_EQ(outcome_with({{1, 5}, {2, 10}}), "none");
-  EXPECT_EQ(outcome_with({{1, 5}, {2, 11}}), "failed broken_assertion");
-  EXPECT_EQ(outcome_with({{1, 6}, {2, 10}}), "failed broken_assertion");
-  EXPECT_EQ(outcome_with({{2, 10}}), "failed broken_assertion");
 }
 
 TEST(Partial, ALocalTopWithOneKeyOnTwoHostsIsRefused) {

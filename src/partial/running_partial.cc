@@ -59,7 +59,7 @@ Result<Disclosure> RunningPartial::disclose(Declared declared, std::uint32_t sou
   Partial others;
   TH_TRY(others.add(std::move(bytes), budget));
   declared.running = &tallies_;
-  return std::move(others).disclose(sources, budget, {}, {}, declared);
+  return std::move(others).disclose(sources, budget, {}, declared);
 }
 
 Result<Partial> RunningPartial::ranked(std::span<const abi::TallyHeader> headers, bool is_alone,

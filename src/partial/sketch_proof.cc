@@ -1,5 +1,7 @@
 #include "partial/sketch_proof.h"
 
+#include <cmath>
+
 #include "base/check.h"
 #include "base/ensure.h"
 #include "partial/watch_list.h"
@@ -12,11 +14,15 @@ using disclosure::Focus;
 using disclosure::Opening;
 
 // Every host tells every key of an open bucket. Beyond this many buckets of all hosts, the rounds over whole tallies
-// send less.
+// send less, unless those buckets have few rows.
 constexpr std::size_t kMostOpenedOfAllHosts = 2048;
+// Their keys take about as many bytes as the sketches of 300 hosts.
+constexpr double kFewOpenedRows = 65'536;
 
 // The plan runs again on later rows, so what comes this near the bar is opened too.
 Int128 near(Int128 bar) { return bar - bar / 16; }
+// The same for a later call.
+Int128 within_reach(Int128 bar) { return bar - bar / 4; }
 
 // What the sketches of all editions say of a spanning tally, key by key.
 class Totals {
@@ -154,31 +160,53 @@ class Totals {
 
 class Weighing {
  public:
-  Weighing(Intake& intake, Focus asked) : intake_(intake), asked_(std::move(asked)), next_(asked_) {}
+  Weighing(Intake& intake, Focus asked, Combiner::Context context)
+      : intake_(intake), context_(context), asked_(std::move(asked)), next_(asked_) {}
 
-  Result<std::optional<Focus>> run() {
+  Result<SketchVerdict> run() {
     for (const auto& [position, sum] : intake_.sketches()) {
       MergedTally& known = intake_.merged().tallies()[position];
-      if (sum.overflows() || asked_.wants_tallies) return Focus{.wants_tallies = true};
+      if (sum.overflows() || asked_.wants_tallies) return SketchVerdict{Focus{.wants_tallies = true}};
       const bool is_local = known.header().ranking == abi::Ranking::local;
       is_local ? weigh_local(position, sum, known) : TH_TRY(weigh_spanning(position, sum, known));
     }
     if (next_.wants_tallies) TH_PROBE("sketch.gave_up");
-    if (next_.wants_tallies) return Focus{.wants_tallies = true};
-    return next_ == asked_ ? std::nullopt : std::optional(next_);
+    if (next_.wants_tallies) return SketchVerdict{Focus{.wants_tallies = true}};
+    return is_proved_ ? SketchVerdict{.guess = std::move(guess_)} : SketchVerdict{std::move(next_)};
   }
 
  private:
-  // The round after an opening is the last with sketches.
+  // The round after an opening is the last with sketches, unless that was a guess.
   void open(std::uint32_t position, Opening opening) {
     TH_PROBE("sketch.opened");
-    next_.wants_tallies |= !asked_.openings.empty();
+    is_proved_ = false;
+    next_.wants_tallies |= !asked_.openings.empty() && !context_.is_guess;
+    std::erase_if(next_.openings, [position](const Opening& each) { return each.tally == position; });
     next_.openings.emplace_back(std::move(opening)).tally = position;
+  }
+
+  bool is_affordable(const Opening& opening, const SketchSum& sum) const {
+    const double share =
+        std::ldexp(static_cast<double>(opening.buckets.size()), -static_cast<int>(opening.bucket_bits));
+    return opening.buckets.size() * sum.hosts() <= kMostOpenedOfAllHosts ||
+           share * static_cast<double>(context_.rows) <= kFewOpenedRows;
+  }
+
+  // Where rows are few, any new one may lift its bucket over the bar.
+  void guess_spanning(std::uint32_t position, const SketchSum& sum, const Totals& totals, Int128 bar) {
+    if (opening_of(asked_, position) == nullptr || totals.reaching(near(bar)).buckets.empty()) return;
+    const bool has_few_rows = static_cast<double>(context_.rows) <= kFewOpenedRows;
+    Opening opening = has_few_rows ? Opening{.buckets = {0}} : totals.reaching(within_reach(bar));
+    if (is_affordable(opening, sum)) guess_.openings.emplace_back(std::move(opening)).tally = position;
   }
 
   void weigh_local(std::uint32_t position, const SketchSum& sum, const MergedTally& known) {
     const Int128 bar = bar_of(known);
-    if (bar > sum.ceiling()) return;
+    if (bar > sum.ceiling()) {
+      if (opening_of(asked_, position) != nullptr && bar <= INT64_MAX)
+        guess_.openings.push_back({.tally = position, .floor = static_cast<std::int64_t>(within_reach(bar))});
+      return;
+    }
     // A host does not know which of its watched keys without a positive score have rows.
     next_.wants_tallies |= bar <= 0;
     open(position, {.floor = static_cast<std::int64_t>(near(std::max<Int128>(bar, 0)))});
@@ -189,6 +217,7 @@ class Weighing {
       TH_PROBE("sketch.lacked_keys");
       TH_ENSURE(!asked_.wants_keys, "sketches name their keys when they are asked to");
       next_.wants_keys = true;
+      is_proved_ = false;
       return {};
     }
     Totals totals(sum, known.keys().kind());
@@ -200,10 +229,11 @@ class Weighing {
       least = totals.bar(known.header().keep);
       if (least <= next) {
         Opening opening = totals.reaching(near(least));
-        next_.wants_tallies |= least <= 0 || opening.buckets.size() * sum.hosts() > kMostOpenedOfAllHosts;
+        next_.wants_tallies |= least <= 0 || !is_affordable(opening, sum);
         open(position, std::move(opening));
         return {};
       }
+      guess_spanning(position, sum, totals, least);
       next = least - 1;
     }
     const Bytes told = totals.write(known.header(), least);
@@ -213,15 +243,18 @@ class Weighing {
   }
 
   Intake& intake_;
+  const Combiner::Context context_;
   const Focus asked_;
   Focus next_;
+  Focus guess_;
+  bool is_proved_ = true;
 };
 
 }  // namespace
 
-Result<std::optional<Focus>> weigh_sketches(Intake& intake, std::string_view forecast) {
-  if (intake.sketches().empty()) return std::nullopt;
-  return Weighing(intake, focus_of(forecast)).run();
+Result<SketchVerdict> weigh_sketches(Intake& intake, std::string_view forecast, Combiner::Context context) {
+  if (intake.sketches().empty()) return SketchVerdict();
+  return Weighing(intake, focus_of(forecast), context).run();
 }
 
 }  // namespace th

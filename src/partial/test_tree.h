@@ -40,12 +40,11 @@ class Tree {
       : budget_(budget), sources_(static_cast<std::uint32_t>(sources)), forecast_(std::move(forecast)) {}
 
   // Each gives the number of the new node. A host that does not `heed` ignores the forecast.
-  Result<std::size_t> add_host(Bytes output, bool heed = true, Abridgement abridgement = {}) {
+  Result<std::size_t> add_host(Bytes output, bool heed = true) {
     Partial partial;
     TH_TRY(partial.add(std::move(output), budget_));
     Disclosure told = TH_TRY(timed(costs.hosts, [&] {
-      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", std::move(abridgement),
-                                         {orderings, &labellings});
+      return std::move(partial).disclose(sources_, budget_, heed ? forecast_ : "", {orderings, &labellings});
     }));
     return add_host(std::move(told));
   }
@@ -81,7 +80,7 @@ class Tree {
   Result<Combiner::Finished> settle(std::span<const std::size_t> top) {
     Combiner& combiner = combiner_.emplace(budget_);
     const auto replies = replies_of(top, costs.coordinator_bytes);
-    Combiner::Step step = TH_TRY(timed(costs.coordinator, [&] { return combiner.start(replies, forecast_); }));
+    Combiner::Step step = TH_TRY(timed(costs.coordinator, [&] { return combiner.start(replies, forecast_, context); }));
     while (!std::holds_alternative<Combiner::Finished>(step)) {
       const auto* round = std::get_if<Combiner::Round>(&step);
       Result<std::vector<Bytes>> answers =
@@ -111,6 +110,7 @@ class Tree {
   const std::optional<Bytes>& next_forecast() const { return combiner_->next_forecast(); }
 
   Costs costs;
+  Combiner::Context context{.rows = UINT64_MAX, .is_guess = false};
   // For the hosts that are yet to be added.
   std::vector<abi::Ordering> orderings;
   std::vector<Labelling> labellings;

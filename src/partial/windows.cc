@@ -165,12 +165,12 @@ Result<Disclosure> disclose_together(std::span<const Disclosure> windows, Declar
                                      const abi::Budget& budget, std::string_view forecast) {
   if (windows.size() == 1) {
     const KeptTallies& kept = *windows[0].kept;
-    return Partial(kept.listed()).disclose(sources, budget, forecast, kept.abridgement(), declared);
+    return Partial(kept.listed()).disclose(sources, budget, forecast, declared);
   }
   std::vector<std::shared_ptr<const Tallies>> partials;
   for (const Disclosure& window : windows) partials.push_back(window.kept->listed());
   const auto joined = TH_TRY(side_by_side(partials, declared.any() ? budget_on_host(budget) : budget));
-  return Partial(joined).disclose(sources, budget, forecast, {}, declared);
+  return Partial(joined).disclose(sources, budget, forecast, declared);
 }
 
 }  // namespace th

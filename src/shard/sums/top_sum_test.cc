@@ -107,11 +107,17 @@ TEST(TopSum, EveryCallGivesTheExactTop) {
 }
 
 TEST(TopSum, CallsThatStartFromTheLastGiveTheExactTop) {
+  std::map<std::size_t, int> runs_with_a_guess;
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     Case drawn(seed);
     for (TopHost& host : drawn.hosts) host.kept = std::make_shared<TopHost::Kept>();
+    drawn.hosts[0].partitions[0].rows_for_each = drawn.pick({1, 1'000'000});
+    Bytes guess;
     for (int round = 0; round < 8; ++round) {
-      const TopCall call = call_top(drawn.function, drawn.hosts, drawn.pick({0, 0, 2}));
+      const TopCall call = call_top(drawn.function, drawn.hosts, drawn.pick({0, 0, 2}), Limits().default_budget, guess);
+      ASSERT_LE(call.focuses.size(), 4) << seed;
+      ++runs_with_a_guess[guess.empty() ? 0 : call.focuses.size()];
+      guess = drawn.random() % 4 == 0 ? Bytes() : call.guess;
       ASSERT_EQ(call.partial, exact_top(drawn.function, drawn.hosts)) << seed << " in round " << round;
       if (drawn.random() % 4 == 0) drawn.function.keep = drawn.pick({1U, 3U, 10U});
       for (std::uint32_t number = 0; number < drawn.partitions; ++number) {
@@ -123,6 +129,45 @@ TEST(TopSum, CallsThatStartFromTheLastGiveTheExactTop) {
   }
   for (const char* probe : {"sums.top_was_open", "sums.top_opened_further", "sums.opened_tidied"})
     EXPECT_GT(probe_counts()[probe], 50U) << probe;
+  EXPECT_GT(runs_with_a_guess[1], 50);
+  EXPECT_GT(runs_with_a_guess[2], 5);
+}
+
+TEST(TopSum, AGuessSparesTheNextCallItsSecondRunUntilItIsNotNeeded) {
+  for (const auto [is_local, rows_for_each] : {std::pair(false, 1), {false, 1'000'000}, {true, 1}}) {
+    const TopFunction function{.is_local = is_local};
+    std::vector<TopHost> hosts(2, {.layout = function.watching({{7, 0}}, 4)});
+    hosts[0].partitions = {{0, {{7, 90}}, {}, static_cast<std::uint64_t>(rows_for_each)}};
+    hosts[1].partitions = {{1, {{2, 100}}}};
+    const auto call_with = [&](const Bytes& guess) {
+      return call_top(function, hosts, 0, Limits().default_budget, guess);
+    };
+    const TopCall first = call_with({});
+    EXPECT_EQ(first.focuses.size(), 2);
+    EXPECT_EQ(call_with(first.guess).focuses.size(), 1);
+
+    ASSERT_NE(bucket_of(2, 4), bucket_of(3, 4));
+    hosts[1].partitions[0].rows.emplace_back(3, 200);
+    const TopCall with_a_newcomer = call_with(first.guess);
+    EXPECT_EQ(sums_in(with_a_newcomer.partial.value()), (Sums{{3, 200}}));
+    EXPECT_EQ(with_a_newcomer.focuses.size(), rows_for_each == 1 ? 1 : 2);
+    EXPECT_FALSE(with_a_newcomer.focuses.back().wants_tallies);
+
+    hosts[1].partitions[0].rows = {{2, 1}};
+    EXPECT_EQ(call_with(first.guess).guess.empty(), !is_local);
+  }
+}
+
+TEST(TopSum, ManyBucketsOfManyHostsAreOpenedIfTheyHaveFewRows) {
+  const TopFunction function;
+  for (const std::uint64_t rows_for_each : {1, 1'000'000}) {
+    std::vector<TopHost> hosts(100, {.layout = function.watching({{7, 0}}, 10)});
+    for (std::uint32_t at = 0; at < hosts.size(); ++at)
+      hosts[at].partitions = {{at, {{7, 1}, {1000 + at, 200 + at}}, {}, rows_for_each}};
+    const TopCall call = call_top(function, hosts, 10);
+    EXPECT_EQ(sums_in(call.partial.value()), (Sums{{1099, 299}}));
+    EXPECT_EQ(call.focuses.back().wants_tallies, rows_for_each > 1);
+  }
 }
 
 TEST(TopSum, ThoseCallsShowAWrongBoundOrSum) {

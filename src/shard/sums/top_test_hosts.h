@@ -80,7 +80,8 @@ struct TopHost {
   struct Partition {
     std::uint32_t number = 0;
     Sums rows;
-    Sums others;  // In its records, but dead or outside the window.
+    Sums others;                      // In its records, but dead or outside the window.
+    std::uint64_t rows_for_each = 1;  // What the coordinator is told.
   };
 
   // What the last order has left, and the rows that each partition had then.
@@ -178,7 +179,8 @@ struct TopHost {
 
 struct TopCall {
   Result<Bytes> partial;
-  Bytes forecast;                          // For the next call.
+  Bytes forecast;  // These two are for the next call.
+  Bytes guess;
   std::vector<disclosure::Focus> focuses;  // Of each run of the plan.
   th::testing::Tree::Costs costs;
   std::uint32_t scans = 0;  // Orders that ran on all their rows.
@@ -190,10 +192,15 @@ inline TopCall call_top(const TopFunction& function, std::span<const TopHost> ho
                         const std::function<void(Bytes&)>& tamper = {}) {
   TopCall call;
   std::uint32_t partitions = 0;
-  for (const TopHost& host : hosts) partitions += host.partitions.size();
+  std::uint64_t rows = 0;
+  for (const TopHost& host : hosts) {
+    partitions += host.partitions.size();
+    for (const TopHost::Partition& partition : host.partitions) rows += partition.rows.size() * partition.rows_for_each;
+  }
   while (true) {
     call.focuses.push_back(focus_of(forecast));
     th::testing::Tree tree(budget, hosts.size(), forecast);
+    tree.context = {rows, /*is_guess=*/call.focuses.size() == 1};
     const auto run = [&]() -> Result<Bytes> {
       std::vector<std::size_t> top;
       std::vector<std::size_t> behind;
@@ -210,6 +217,7 @@ inline TopCall call_top(const TopFunction& function, std::span<const TopHost> ho
       }
       Combiner::Finished finished = TH_TRY(tree.settle(top));
       call.forecast = std::move(finished.forecast);
+      call.guess = std::move(finished.guess);
       return std::move(finished.partial);
     };
     call.partial = run();
