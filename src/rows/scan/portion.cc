@@ -91,6 +91,7 @@ Result<> fetch_all(std::span<Portion* const> portions, std::span<const std::uint
   hints.prefetch();
   absl::InlinedVector<Portion*, 16> uncached;
   for (Portion* portion : portions) {
+    if (portion->apart != nullptr) continue;
     if (portion->memory != nullptr) {
       for (const std::uint32_t position : positions)
         portion->memory->column(position).values.prefetch(portion->rows.first(kStripRows));

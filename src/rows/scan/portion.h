@@ -34,8 +34,9 @@ struct Portion {
   // If fetch_all() went to the file, the name by which BlockCache::note_wanted() has the next one keep its groups.
   std::optional<std::uint64_t> uncached_name() const;
 
-  const Block* block = nullptr;  // Exactly one of these two is set.
+  const Block* block = nullptr;  // Exactly one of these three is set.
   const MemoryTable* memory = nullptr;
+  const ColumnView* apart = nullptr;  // Columns by position, as in a Stretch.
   Run rows;                           // Not empty.
   Range window = Range::all();        // Only those of them whose order is in it,
   const RowSet* dead = nullptr;       // and that are not among these.

@@ -209,13 +209,17 @@ void RowSelector::enter_stretch() {
   leave();
   const Stretch& stretch = stretches_due_.front();
   stretches_due_ = stretches_due_.subspan(1);
-  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &(*stretch.columns)[positions_[at]];
   window_ = whole_window_ & stretch.orders;
-  if (shape_->order && !window_.contains(Range::all())) order_column_ = &(*stretch.columns)[*shape_->order].values;
-  if (stretch.run.size() > 0 && !window_.empty()) runs_.push_back(stretch.run);
+  enter_apart(stretch.columns->data(), stretch.run);
   if (stretches_due_.empty()) return;
   const Stretch& next = stretches_due_.front();
   for (const std::uint32_t position : positions_) (*next.columns)[position].values.prefetch(next.run.first(kPieceRows));
+}
+
+void RowSelector::enter_apart(const ColumnView* columns, Run rows) {
+  for (std::size_t at = 0; at < positions_.size(); ++at) views_[at] = &columns[positions_[at]];
+  if (shape_->order && !window_.contains(Range::all())) order_column_ = &columns[*shape_->order].values;
+  if (rows.size() > 0 && !window_.empty()) runs_.push_back(rows);
 }
 
 Result<> RowSelector::enter_portion() {
@@ -231,6 +235,8 @@ Result<> RowSelector::enter_portion() {
   portions_due_ = portions_due_.subspan(1);
   if (portion.memory != nullptr) {
     enter_memory(*portion.memory, Range::all(), portion.rows);
+  } else if (portion.apart != nullptr) {
+    enter_apart(portion.apart, portion.rows);
   } else if (portion.whole) {
     return enter_whole_columns(*portion.block, std::move(portion.whole), portion.rows, window_);
   } else if (portion.pages) {

@@ -87,6 +87,7 @@ class RowSelector {
   void fetch_ahead(Run wanted);
   Result<bool> next_run();
   void enter_stretch();
+  void enter_apart(const ColumnView* columns, Run rows);
   Result<> enter_portion();
   void enter_group(Portion& portion);
   void enter_memory();

@@ -124,10 +124,21 @@ void Edges::add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range w
 
 void Edges::add_memory(Tag tag, const rows::TableVersion& version, rows::Range window) {
   if (!window.overlaps(version.memory_order)) return;
-  add(tag, {.memory = version.memory.get(),
-            .rows = {0, version.memory_rows},
-            .window = window.contains(version.memory_order) ? rows::Range::all() : window,
-            .dead = version.memory_dead.get()});
+  rows::Run run{0, version.memory_rows};
+  const auto order = version.layout->shape->order;
+  if (!order || window.contains(version.memory_order)) {
+    window = rows::Range::all();
+  } else {
+    const rows::Packed& orders = version.memory->column(*order).values;
+    while (run.size() > 0 && !window.contains(orders[run.end - 1])) --run.end;
+    while (run.size() > 0 && !window.contains(orders[run.begin])) ++run.begin;
+  }
+  if (run.size() > 0)
+    add(tag, {.memory = version.memory.get(), .rows = run, .window = window, .dead = version.memory_dead.get()});
+}
+
+void Edges::add(Tag tag, const rows::Stretch& stretch) {
+  add(tag, {.apart = stretch.columns->data(), .rows = stretch.run, .window = stretch.orders});
 }
 
 void Edges::add(Tag tag, rows::Portion portion) {

@@ -33,6 +33,7 @@ class Edges final : public RowSource {
   void add(Tag tag, const rows::Block& block, rows::Run rows, rows::Range window, const rows::RowSet* dead = nullptr);
   // The live rows of the memory table that are in the window.
   void add_memory(Tag tag, const rows::TableVersion& version, rows::Range window);
+  void add(Tag tag, const rows::Stretch& stretch);
   // The rows that are added from now on count there, if they pass the filters and are fed. It outlives this.
   void count_into(std::uint64_t& fed_rows) { counter_ = &fed_rows; }
   // At most how many rows were added.

@@ -6,6 +6,7 @@
 #include "rows/block/block_cache.h"
 #include "shard/sums/maker.h"
 #include "shard/sums/scout.h"
+#include "shard/timeline/timelines.h"
 
 namespace th::sums {
 namespace {
@@ -14,7 +15,19 @@ constexpr std::uint32_t kRoles = 4;
 // What so many partitions read stays in the CPU's cache until it is used.
 constexpr std::size_t kShardsAtOnce = 6;
 
+// More cost a fresh window too much to write down.
+constexpr std::size_t kMostKeptCells = 4096;
+
 Role role_of(Edges::Tag tag) { return static_cast<Role>(tag % kRoles); }
+
+// In each partition. The edges of a fresh window have about as many.
+std::uint64_t most_moved_rows(const Limits& limits) { return std::max(limits.block_rows / 128, 64U); }
+
+// The orders of the first that the second lacks.
+std::array<rows::Range, 2> without(rows::Range some, rows::Range other) {
+  return {some.min < other.min ? some & rows::Range{INT64_MIN, other.min - 1} : rows::Range(),
+          some.max > other.max ? some & rows::Range{other.max + 1, INT64_MAX} : rows::Range()};
+}
 
 }  // namespace
 
@@ -23,7 +36,9 @@ Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject,
                  std::span<const std::shared_ptr<const Cover>> covers, rows::Misses& misses)
     : env_(env),
       setup_(setup),
+      subject_(subject),
       window_(subject.window),
+      layout_(layout),
       family_(family),
       tables_(tables),
       covers_(covers),
@@ -31,9 +46,6 @@ Reading::Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject,
       edges_(setup.job.inputs[0], misses),
       cells_(cells_for(setup.program->manifest().stages[setup.job.stage], layout)),
       tallied_(tables.size()) {
-  if (layout != nullptr && !layout->tops().empty()) tops_.emplace(setup, *layout);
-  if (tops_ && PlacedEdges::suits(setup.program->manifest().stages[setup.job.stage], *layout))
-    placed_.emplace(env, setup, subject, *layout, *tables[0]->layout->shape, misses);
   const auto any = std::ranges::find_if(tables, [](const auto* table) { return !table->layout->segments.empty(); });
   if (any != tables.end()) reader_.emplace(cells_, (*any)->layout->segments[0].block->cache().open_files(), &misses);
   charged_until_ = env.loop.now();
@@ -82,6 +94,9 @@ Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::
 }
 
 Result<Reading::Cost> Reading::plan() {
+  if (layout_ != nullptr && !layout_->tops().empty()) tops_.emplace(setup_, *layout_);
+  if (tops_ && PlacedEdges::suits(setup_.program->manifest().stages[setup_.job.stage], *layout_))
+    placed_.emplace(env_, setup_, subject_, *layout_, *tables_[0]->layout->shape, misses_);
   Cost cost;
   plans_.reserve(tables_.size());
   for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
@@ -101,7 +116,106 @@ Result<Reading::Cost> Reading::plan() {
     TH_ENSURE(!tops_ && LargeSums::suits(stage, nullptr), "a large series is of nothing but sums");
     large_.emplace(stage, setup_.job.budget);
   }
+  rows::Range orders;
+  for (const rows::TableVersion* table : tables_) orders = orders | table->orders();
+  const std::uint64_t moves = (cost.summed_rows + cost.scanned_rows) / tables_.size() / most_moved_rows(env_.limits);
+  reach_ = orders.overlaps(window_) ? (orders & window_).spread() / std::max<std::uint64_t>(moves, 2) : 0;
   return cost;
+}
+
+Result<> Reading::add_live_rows(std::size_t shard, rows::Range orders, Role role) {
+  if (orders.empty()) return {};
+  const rows::Layout& layout = *tables_[shard]->layout;
+  for (std::size_t end = layout.segments.size(); (end = layout.end_of_overlapping(end, orders)) > 0;) {
+    const rows::Segment& segment = layout.segments[--end];
+    const rows::Located at = TH_TRY(edges_.locate(*segment.block, orders));
+    const rows::Range checked = at.inner == at.outer ? rows::Range::all() : orders;
+    if (at.outer.size() > 0) add_edge(shard, {segment.block.get(), at.outer, checked, role, segment.dead.get()});
+  }
+  add_edge(shard, {.block = nullptr, .orders = orders, .role = role});
+  return {};
+}
+
+// First the kept window's own rows become those of the order's versions, and then its ends move over their live rows.
+// False if some change is not known.
+Result<bool> Reading::list_moves(const KeptWindow& from, const KeptWindows::Place& place) {
+  const std::vector<std::uint32_t> columns = timeline::positions_of(setup_.job.inputs[0], *tables_[0]->layout->shape);
+  for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
+    const rows::TableVersion& table = *tables_[shard];
+    TH_TRY(edges_.enter(table));
+    auto patch = place.trails[shard]->patch(from.marks[shard].position, table, from.window, columns, charged_until_);
+    if (!patch) return false;
+    const auto& [added, removed] = patches_.emplace_back(*std::move(patch));
+    for (const auto& [stretches, role] : {std::pair(&added, Role::counted), {&removed, Role::subtracted}}) {
+      edges_.count_into(tallied_[shard].counter_of(role));
+      for (const rows::Stretch& stretch : *stretches) edges_.add(tag_of(shard, role), stretch);
+    }
+    for (const rows::Range orders : without(window_, from.window)) TH_TRY(add_live_rows(shard, orders, Role::live));
+    for (const rows::Range orders : without(from.window, window_))
+      TH_TRY(add_live_rows(shard, orders, Role::subtracted));
+  }
+  return true;
+}
+
+Result<> Reading::start_from(KeptWindow& kept) {
+  const Legend legend = TH_TRY(cells_.read_legend(kept.legend));
+  sums_.resize(cells_.sums());
+  peaks_.grow_to(cells_.peaks());
+  auto value = kept.values.begin();
+  for (const std::uint32_t cell : legend.sums) sums_[cell] = static_cast<UInt128>(*value++);
+  for (const std::uint32_t cell : legend.peaks) peaks_.claimed[cell] = *value++;
+  for (std::size_t shard = 0; shard < tables_.size(); ++shard)
+    tallied_[shard].summed_rows = static_cast<std::int64_t>(kept.marks[shard].rows);
+  reach_ = kept.reach;
+  return {};
+}
+
+Result<Reading::Moved> Reading::move(KeptWindow& from, const KeptWindows::Place& place) {
+  if (layout_ != nullptr && !layout_->tops().empty())
+    tops_.emplace(setup_, *layout_, /*pools_shards=*/false, std::move(from.tops));
+  if (!TH_TRY(list_moves(from, place))) return Moved::never;
+  const bool is_near = edges_.listed_rows() <= 2 * most_moved_rows(env_.limits) * tables_.size();
+  if (is_near) TH_TRY(edges_.fetch());
+  if (!is_near || !misses_.empty()) {
+    if (tops_) from.tops = std::move(*tops_).release();
+    return Moved::not_now;
+  }
+  TH_TRY(start_from(from));
+  for (Tallied& tallied : tallied_) tallied.listed_rows = 0;
+  TH_TRY(run_function());
+  edges_.clear();
+  charge(0, tables_.size());
+  PeakSearch search(cells_, std::move(peaks_));
+  if (!search.is_settled()) {
+    TH_PROBE("sums.moved_window_lost_a_peak");
+    return Moved::never;
+  }
+  settled_peaks_ = std::move(search).finish();
+  is_unchanged_ =
+      std::ranges::all_of(tallied_, [](const Tallied& it) { return it.added_rows + it.subtracted_rows == 0; });
+  return Moved::yes;
+}
+
+bool Reading::keep(KeptWindow& into, const KeptWindows::Place& place) && {
+  if (large_ || cells_.size() > kMostKeptCells || window_.empty()) return false;
+  into.window = window_;
+  into.reach = reach_;
+  into.marks.clear();
+  for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
+    into.marks.push_back(
+        {place.trails[shard]->id(), tables_[shard]->position, static_cast<std::uint64_t>(tallied_[shard].rows())});
+  }
+  if (tops_) into.tops = std::move(*tops_).release();
+  if (is_unchanged_) return true;
+  sums_.resize(cells_.sums());
+  settled_peaks_.resize(cells_.peaks(), kNoPeak);
+  into.legend.clear();
+  const Legend legend = cells_.write_legend(sums_, settled_peaks_, into.legend);
+  into.values.clear();
+  into.values.reserve(legend.sums.size() + legend.peaks.size());
+  for (const std::uint32_t cell : legend.sums) into.values.push_back(static_cast<Int128>(sums_[cell]));
+  for (const std::uint32_t cell : legend.peaks) into.values.push_back(settled_peaks_[cell]);
+  return true;
 }
 
 Result<> Reading::read_spans(std::size_t shard) {
@@ -219,7 +333,7 @@ Result<> Reading::add(const Emitted& emitted) {
   return tops_ && searched_ == nullptr ? tops_->add(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles) : Result<>();
 }
 
-Result<PeakCells> Reading::settle_peaks() {
+Result<> Reading::settle_peaks() {
   PeakSearch search(cells_, std::move(peaks_));
   for (std::size_t shard = 0; shard < tables_.size() && !search.is_settled(); ++shard) {
     TH_PROBE("sums.peak_in_doubt");
@@ -228,12 +342,15 @@ Result<PeakCells> Reading::settle_peaks() {
       searched_ = &peaks;
       TH_TRY(edges_.enter(*tables_[shard]));
       add_edge(shard, edge);
-      return read_edges();
+      TH_TRY(read_edges());
+      searched_ = nullptr;
+      return {};
     };
     TH_TRY(search.search(*covers_[shard], family_, window_, *reader_, std::bind_front(&Edges::locate, &edges_), scan));
     charge(shard);
   }
-  return std::move(search).finish();
+  settled_peaks_ = std::move(search).finish();
+  return {};
 }
 
 // A running tally keeps all keys, whatever ranks have chosen its family.
@@ -247,13 +364,12 @@ Result<Bytes> Reading::large_partial() {
   return large_->partial(ranks(), setup_.counted);
 }
 
-Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
+Result<OrderRun::Outcome> Reading::outcome() {
   const Job& job = setup_.job;
   OrderRun::Outcome outcome{.dear = setup_.dear, .reused = true};
   outcome.details.reserve(tallied_.size());
   for (const Tallied& tallied : tallied_) {
-    const std::int64_t rows =
-        tallied.summed_rows + static_cast<std::int64_t>(tallied.added_rows - tallied.subtracted_rows);
+    const std::int64_t rows = tallied.rows();
     const std::uint64_t read_rows = tallied.added_rows + tallied.subtracted_rows + tallied.reread_rows;
     TH_ENSURE(rows >= 0, "no more rows of a partition were subtracted than added");
     const auto matched = static_cast<std::uint64_t>(rows);
@@ -267,7 +383,7 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
          .served = Served::sums,
          .read_rows = read_rows});
   }
-  Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, peaks, ranks(), setup_.counted));
+  Bytes bytes = TH_TRY(large_ ? large_partial() : cells_.partial(sums_, settled_peaks_, ranks(), setup_.counted));
   if (tops_) {
     outcome.disclosure = TH_TRY(tops_->finish(std::move(bytes)));
     return outcome;
@@ -278,16 +394,19 @@ Result<OrderRun::Outcome> Reading::conclude(const PeakCells& peaks) {
   return outcome;
 }
 
-Result<std::optional<OrderRun::Outcome>> Reading::run() {
+Result<bool> Reading::add_up() {
   for (std::size_t first = 0; first < plans_.size(); first += kShardsAtOnce)
     TH_TRY(read_plans(first, std::min(kShardsAtOnce, plans_.size() - first)));
   if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
-  if (tops_ && misses_.empty()) TH_TRY(read_open_buckets());
+  if (misses_.empty()) TH_TRY(settle_peaks());
+  return misses_.empty();
+}
+
+Result<std::optional<OrderRun::Outcome>> Reading::conclude() {
+  if (tops_) TH_TRY(read_open_buckets());
   if (!misses_.empty()) return std::nullopt;
-  const PeakCells peaks = TH_TRY(settle_peaks());
-  if (!misses_.empty()) return std::nullopt;
-  return TH_TRY(conclude(peaks));
+  return TH_TRY(outcome());
 }
 
 }  // namespace th::sums

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/sums/edges.h"
+#include "shard/sums/kept_windows.h"
 #include "shard/sums/menu.h"
 #include "shard/sums/peak_search.h"
 #include "shard/sums/placed_edges.h"
@@ -11,7 +12,8 @@ namespace th::sums {
 // About half of Scheduler::kLongTask.
 inline constexpr std::uint64_t kDearRows = 2'000'000;
 
-// One try at one order: plans each partition's window, reads its records and edges, and adds them up. One thread.
+// One try at one order. It adds up the window, either by plan() and add_up() from each partition's records and edges,
+// or by move() from a kept one, and then concludes. One thread.
 class Reading final : RowSource, EmitSink {
  public:
   struct Cost {
@@ -19,6 +21,8 @@ class Reading final : RowSource, EmitSink {
     std::uint64_t scanned_rows = 0;
     std::uint64_t unmade_rows = 0;  // See WindowPlan.
   };
+
+  enum class Moved : std::uint8_t { yes, not_now, never };
 
   // All outlive it. The tables and covers are by shard, and the layout may be null.
   Reading(Env& env, const OrderRun::Setup& setup, const Subject& subject, std::uint64_t family, const TopLayout* layout,
@@ -29,13 +33,21 @@ class Reading final : RowSource, EmitSink {
   Result<Cost> plan();
   // After plan(): whether it has tallies with so many keys that it takes milliseconds.
   bool is_large() const { return large_.has_value(); }
-  // After plan(). Nothing if a read has missed. All that the plans need have then been asked of the disk.
-  Result<std::optional<OrderRun::Outcome>> run();
+  // After plan(). False if a read has missed. All that the plans need have then been asked of the disk.
+  Result<bool> add_up();
+  // The window has this layout. It is untouched if it is `not_now` moved, as after a miss or with too many rows
+  // between. After `never` or an error it is of no more use.
+  Result<Moved> move(KeptWindow& from, const KeptWindows::Place& place);
+  // Once it is added up. Nothing if a read has missed.
+  Result<std::optional<OrderRun::Outcome>> conclude();
+  // Once it is added up, whether or not it could conclude. False if it is too large to keep.
+  bool keep(KeptWindow& into, const KeptWindows::Place& place) &&;
 
  private:
   // Of one shard.
   struct Tallied {
     std::uint64_t& counter_of(Role role) { return role == Role::subtracted ? subtracted_rows : added_rows; }
+    std::int64_t rows() const { return summed_rows + static_cast<std::int64_t>(added_rows - subtracted_rows); }
 
     std::int64_t summed_rows = 0;
     std::uint64_t added_rows = 0;  // These three are those of edges that passed the filters.
@@ -51,13 +63,16 @@ class Reading final : RowSource, EmitSink {
   Result<> read_plans(std::size_t first_shard, std::size_t shards);
   Result<> add_edges(std::size_t shard, const WindowPlan& plan);
   void add_edge(std::size_t shard, const WindowPlan::Edge& edge);
+  Result<> add_live_rows(std::size_t shard, rows::Range orders, Role role);
+  Result<bool> list_moves(const KeptWindow& from, const KeptWindows::Place& place);
+  Result<> start_from(KeptWindow& kept);
   Result<> read_edges();
   Result<> read_open_buckets();
   Result<> run_function();
-  Result<PeakCells> settle_peaks();
+  Result<> settle_peaks();
   std::span<const abi::Rank> ranks() const;
   Result<Bytes> large_partial();
-  Result<OrderRun::Outcome> conclude(const PeakCells& peaks);
+  Result<OrderRun::Outcome> outcome();
   // The time since the last charge, evenly.
   void charge(std::size_t first_shard, std::size_t shards = 1);
   void end_tag();
@@ -69,7 +84,9 @@ class Reading final : RowSource, EmitSink {
 
   Env& env_;
   const OrderRun::Setup& setup_;
+  const Subject& subject_;
   const rows::Range window_;
+  const TopLayout* const layout_;
   const std::uint64_t family_;
   const std::span<const rows::TableVersion* const> tables_;
   const std::span<const std::shared_ptr<const Cover>> covers_;
@@ -89,6 +106,10 @@ class Reading final : RowSource, EmitSink {
   SumCells sums_;
   SumCells removed_;  // Beside large sums, the records of dead rows.
   SeenPeaks peaks_;
+  PeakCells settled_peaks_;
+  absl::InlinedVector<Trail::Patch, 4> patches_;  // The edges point into them.
+  std::uint64_t reach_ = 0;                       // See KeptWindow.
+  bool is_unchanged_ = false;                     // It has moved, and no row with it.
 };
 
 }  // namespace th::sums

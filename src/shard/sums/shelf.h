@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "shard/sums/kept_windows.h"
 #include "shard/sums/table_sums.h"
 
 namespace th::sums {
@@ -12,7 +13,7 @@ class Shelf {
  public:
   using Name = std::pair<PartitionId, TableId>;
 
-  explicit Shelf(Env& env) : env_(env), counters_(env) {}
+  explicit Shelf(Env& env) : env_(env), counters_(env), windows_(env) {}
 
   // The first time, it reads what the disk has.
   std::shared_ptr<TableSums> open(Name name);
@@ -29,6 +30,7 @@ class Shelf {
   void note_damage() { ++counters_.damage; }
   // When sums were last made in a partition that the node leads.
   Instant made_at() const { return counters_.made_at; }
+  KeptWindows& windows() { return windows_; }
 
  private:
   std::shared_ptr<TableSums> find_or_add(Name name);
@@ -36,6 +38,7 @@ class Shelf {
 
   Env& env_;
   Counters counters_;
+  KeptWindows windows_;
   mutable std::mutex mutex_;
   std::map<Name, std::shared_ptr<TableSums>> tables_;
 };

@@ -40,14 +40,15 @@ std::uint64_t rows_within(rows::Range window, std::span<const rows::TableVersion
 }
 
 // The newest that all partitions have completed, or else the newest.
-const TopLayout* choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts, const MenuItem& item,
-                               std::span<const std::shared_ptr<const Cover>> covers) {
+std::shared_ptr<const TopLayout> choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts,
+                                               const MenuItem& item,
+                                               std::span<const std::shared_ptr<const Cover>> covers) {
   for (const auto& layout : layouts.size() > 1 ? layouts : layouts.first(0)) {
     const std::uint64_t family = stored_family_id(item, layout.get());
     if (std::ranges::all_of(covers, [&](const auto& cover) { return cover->index->complete.contains(family); }))
-      return layout.get();
+      return layout;
   }
-  return layouts.empty() ? nullptr : layouts[0].get();
+  return layouts.empty() ? nullptr : layouts[0];
 }
 
 }  // namespace
@@ -58,6 +59,7 @@ SumRunner::SumRunner(Env& env, Scheduler& scheduler, Shortcut shortcut)
       shortcut_(std::move(shortcut)),
       shelf_(env),
       orders_(env.metrics.counter("sums_orders_total", "Orders that were answered from stored sums")),
+      moves_(env.metrics.counter("sums_moved_windows_total", "Orders that started from a kept window")),
       scans_(env.metrics.counter("sums_scans_total", "Orders that stored sums might have served, and that scanned")),
       parkings_(env.metrics.counter("sums_parkings_total", "Times that an order was parked for the disk")),
       damage_(env.metrics.counter("sums_damage_total", "Damaged or missing files of sums that orders met")) {}
@@ -162,12 +164,30 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
     covers.push_back(TH_TRY(shelf_.open({partition, table})->cover(*tables[shard], columns, misses)));
   }
   if (!misses.empty()) return Again::after_the_disk;
-  const TopLayout* const layout = choose_layout(layouts, *item, covers);
-  const std::uint64_t family = stored_family_id(*item, layout);
-
-  Reading reading(env_, setup, subject, family, layout, tables, covers, misses);
-  const Reading::Cost cost = TH_TRY(reading.plan());
+  const std::shared_ptr<const TopLayout> layout = choose_layout(layouts, *item, covers);
+  const std::uint64_t family = stored_family_id(*item, layout.get());
   const bool is_large = std::ranges::any_of(covers, [&](const auto& it) { return it->index->large.contains(family); });
+
+  KeptWindows& windows = shelf_.windows();
+  const bool keeps = windows.is_on() && !is_large;
+  const KeptWindows::Place place = keeps ? windows.find(family, tables) : KeptWindows::Place();
+  if (std::unique_ptr<KeptWindow> kept = keeps ? windows.take(place, subject.window) : nullptr) {
+    Reading reading(env_, setup, subject, family, kept->layout.get(), tables, covers, misses);
+    // Any error shows again without it.
+    const Reading::Moved moved = reading.move(*kept, place).value_or(Reading::Moved::never);
+    if (moved == Reading::Moved::yes) {
+      TH_PROBE("sums.window_moved");
+      moves_.Increment();
+      count(/*lacked=*/false);
+      kept->is_proven |= !misses.is_retry();
+      return conclude_and_keep(reading, place, std::move(kept));
+    }
+    if (moved == Reading::Moved::not_now) windows.put(place, std::move(kept));
+    if (!misses.empty()) return Again::after_the_disk;
+  }
+
+  Reading reading(env_, setup, subject, family, layout.get(), tables, covers, misses);
+  const Reading::Cost cost = TH_TRY(reading.plan());
   if (is_large && !setup.may_run_on && !pending.is_counted) demand_->count_large(subject, tables);
   // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.
   const bool lacks =
@@ -181,8 +201,18 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
     return Again::as_a_running_tally;
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
-  std::optional<OrderRun::Outcome> outcome = TH_TRY(reading.run());
-  return outcome ? Verdict(*std::move(outcome)) : Again::after_the_disk;
+  if (!TH_TRY(reading.add_up())) return Again::after_the_disk;
+  return conclude_and_keep(reading, place,
+                           keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
+}
+
+Result<SumRunner::Verdict> SumRunner::conclude_and_keep(Reading& reading, const KeptWindows::Place& place,
+                                                        std::unique_ptr<KeptWindow> kept) {
+  Result<std::optional<OrderRun::Outcome>> outcome = reading.conclude();
+  const bool is_sound = outcome || outcome.error().reason == kTooManyToOpen;
+  if (kept && is_sound && std::move(reading).keep(*kept, place)) shelf_.windows().put(place, std::move(kept));
+  if (!outcome) return std::unexpected(std::move(outcome).error());
+  return *outcome ? Verdict(**std::move(outcome)) : Again::after_the_disk;
 }
 
 void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {

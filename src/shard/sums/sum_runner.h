@@ -56,6 +56,8 @@ class SumRunner {
   void submit(std::unique_ptr<Pending> pending);
   Verdict attempt(Pending& pending);
   Result<Verdict> read(Pending& pending);
+  Result<Verdict> conclude_and_keep(Reading& reading, const KeptWindows::Place& place,
+                                    std::unique_ptr<KeptWindow> kept);
   void conclude(std::unique_ptr<Pending> pending, Verdict verdict);
   void scan_or_wait(std::unique_ptr<Pending> pending);
   void submit_after(Duration pause, std::unique_ptr<Pending> pending);
@@ -71,6 +73,7 @@ class SumRunner {
   Instant scans_rest_until_;
   std::deque<std::weak_ptr<const Instant>> parked_;  // Oldest first.
   prometheus::Counter& orders_;
+  prometheus::Counter& moves_;
   prometheus::Counter& scans_;
   prometheus::Counter& parkings_;
   prometheus::Counter& damage_;

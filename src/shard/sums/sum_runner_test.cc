@@ -55,6 +55,7 @@ class SummingHost : public Host {
     for (Family& family : families_) family.wants_large = wants;
   }
   void allow_running_tallies() { may_run_on_ = true; }
+  void keep_windows() { keeps_windows_ = true; }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took. It stops short of slow functions.
@@ -90,6 +91,7 @@ class SummingHost : public Host {
     setup.counted = counted;
     setup.may_run_on = may_run_on_;
     const auto run = [&] {
+      if (!keeps_windows_) shelf().windows().clear();
       return world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
     };
     const auto outcome = run();
@@ -152,6 +154,7 @@ class SummingHost : public Host {
   std::map<std::string, Bytes> copies_;
   bool watches_ = false;
   bool may_run_on_ = false;
+  bool keeps_windows_ = false;
   Demand demand_{env()};
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   std::vector<Family> families_;
@@ -238,6 +241,89 @@ TEST(SumRunner, WatchedTopsAgreeWithAScanThroughEveryChange) {
   EXPECT_GT(summed, orders * 2 / 3);
   for (const char* probe : {"sums.top_opened", "sums.top_opened_wholly", "sums.extract_read", "sums.edge_placed"})
     EXPECT_GT(probe_counts()[probe], 20U) << probe;
+}
+
+// Mostly what leaves a trail. A change near a window's end may also carry a row across it.
+void change_a_little(SummingHost& host, std::int64_t near) {
+  const std::int64_t id = std::clamp<std::int64_t>(near + host.below(40) - 20, 0, host.clock() - 1);
+  switch (host.below(10)) {
+    case 0:
+      return host.replace(host.below(host.clock()), host.below(host.clock()));
+    case 1:
+      return host.replace(id, near + host.below(40) - 20);
+    case 2:
+      return host.erase(host.random().chance(0.5) ? id : host.clock() - 1 - host.below(30));
+    case 3:
+      return host.insert_with(id, host.random().one_of<std::int64_t>({-5000, 5000}));
+    case 4:
+      return host.random().chance(0.2) ? change_something(host) : host.merge_blocks();
+    default:
+      for (std::int64_t left = host.below(12); left > 0; --left)
+        host.insert(host.random().chance(0.1) ? host.below(kSpan) : 0);
+  }
+}
+
+TEST(SumRunner, MovedWindowsAgreeWithAScanThroughEveryChange) {
+  constexpr std::array kAll{"/totals",    "/sums",  "/highs",  "/mixed",  "/seldom-graded", "/by-row",
+                            "/spellings", "/names", "/uneven", "/labels", "/spenders"};
+  const std::uint64_t lost_peaks = probe_counter("sums.moved_window_lost_a_peak");
+  double orders = 0;
+  double moved = 0;
+  for (std::uint64_t seed = 0; seed < 2 * kAll.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
+    host.keep_windows();
+    const char* const route = kAll[seed % kAll.size()];
+    host.load(1500);
+    if (seed >= kAll.size()) host.watch_tops();
+    const std::array filters{"", host.random().pick(std::span(kFilters).subspan(1))};
+    for (const char* filter : filters) host.list(job_for(route, filter));
+    const std::array lengths{20 + host.below(200), 500 + host.below(2500)};
+    std::deque<Versions> earlier{host.versions()};
+    for (int round = 0; round < 60; ++round) {
+      if (round % 10 == 0) host.keep();
+      const std::int64_t length = host.random().pick(lengths);
+      host.copy_blocks();
+      change_a_little(host, host.clock() - length);
+      earlier.push_front(host.versions());
+      earlier.resize(std::min<std::size_t>(earlier.size(), 4));
+      const std::int64_t to = host.random().chance(0.7) ? host.clock() + 3 - host.below(8) : 3200 + host.below(3);
+      const Job job = job_for(route, window(to - length, to) + host.random().pick(filters));
+      const double before = host.count("sums_moved_windows_total");
+      const Versions& fenced = host.random().chance(0.7) ? earlier[0] : earlier[host.below(std::ssize(earlier))];
+      if (!host.expect_same(job, fenced)) continue;
+      ++orders;
+      moved += host.count("sums_moved_windows_total") - before == 3 ? 1 : 0;
+    }
+  }
+  EXPECT_GT(moved, orders / 3);
+  EXPECT_GT(moved, 300);
+  EXPECT_GT(probe_counter("sums.moved_window_lost_a_peak"), lost_peaks + 10);
+}
+
+TEST(SumRunner, AKeptWindowReadsOnlyTheRowsThatDifferAndKeepsToItsMemory) {
+  SummingHost host(1, 4096);
+  host.keep_windows();
+  host.world().limits().partial_cache_bytes = 16_MiB;
+  host.load(20'000, 0);
+  host.watch_tops();
+  host.list(job_for("/spenders", ""));
+  host.keep();
+  const auto read = [&](std::int64_t from, std::int64_t to) {
+    return host.expect_same(job_for("/spenders", window(from, to))).value();
+  };
+  EXPECT_GT(read(3000, 30'000), 20U);
+  EXPECT_EQ(read(3000, 30'000), 0U);
+  host.insert(0);
+  host.replace(9000, 9000);
+  EXPECT_EQ(read(3002, 30'000), 5U);
+  for (std::int64_t from = 0; from < 20'000; from += 400) {
+    for (std::int64_t to = from + 50; to < from + 4000; to += 400) read(from, to);
+  }
+  EXPECT_GT(probe_counter("sums.windows_evicted"), 0U);
+  EXPECT_LT(host.shelf().windows().size_bytes(), 1_MiB + 16_KiB);
+  host.world().run_for(11min);
+  EXPECT_EQ(host.shelf().windows().size_bytes(), 0U);
 }
 
 TEST(SumRunner, WatchedTopsAgreeWithAScanForTiesAndExtremes) {

@@ -69,13 +69,14 @@ void ChangeLog::widen(const rows::Shape& table, std::span<const std::uint32_t> c
   shape_ = std::move(shape);
 }
 
-std::uint64_t ChangeLog::add(const Change& change, std::uint64_t position, Instant now) {
+std::uint64_t ChangeLog::add(const Change& change, std::uint64_t position, Instant now, rows::Misses* misses) {
   const std::uint64_t end = position + (change.end - change.begin);
-  if (change.kind == Change::Kind::unlisted || !shape_ || !add_rows(change, position, now)) forget(change.orders, end);
+  if (change.kind == Change::Kind::unlisted || !shape_ || !add_rows(change, position, now, misses))
+    forget(change.orders, end);
   return end;
 }
 
-bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant now) {
+bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant now, rows::Misses* misses) {
   const rows::Shape& shape = *shape_;
   const std::vector<std::uint32_t>& columns = columns_;
   const auto block = change.block.lock();
@@ -88,7 +89,9 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
                                                              : &rows::null_column());
       continue;
     }
-    auto values = block->read_column(columns[at], shape.type(at), std::span(change.rows));
+    auto values = misses != nullptr && columns[at] < block->summary().columns
+                      ? rows::BlockReader(*block, rows::Caching::on, misses).read_rows(columns[at], change.rows)
+                      : block->read_column(columns[at], shape.type(at), std::span(change.rows));
     if (!values) return false;
     views.push_back(&read.emplace_back(*std::move(values), shape.dictionaries[at].get()).view());
   }

@@ -32,8 +32,9 @@ class ChangeLog {
   // From now on it keeps these columns of the table too. The rows so far lack them, and are forgotten.
   void widen(const rows::Shape& table, std::span<const std::uint32_t> columns);
   // `position` is the log's position before the change. Returns the one after it. Of a flood of changes between two
-  // calls of trim(), it copies only the first few megabytes and forgets the rest.
-  std::uint64_t add(const rows::Change& change, std::uint64_t position, Instant now);
+  // calls of trim(), it copies only the first few megabytes and forgets the rest. With `misses` it also forgets the
+  // rows that it would have to wait for.
+  std::uint64_t add(const rows::Change& change, std::uint64_t position, Instant now, rows::Misses* misses = nullptr);
   // Nothing is known of these orders before this position.
   void forget(rows::Range orders, std::uint64_t position);
   // Forgets the oldest rows beyond this many, and those that are some minutes old.
@@ -61,7 +62,7 @@ class ChangeLog {
     Instant last_added;
   };
 
-  bool add_rows(const rows::Change& change, std::uint64_t position, Instant now);
+  bool add_rows(const rows::Change& change, std::uint64_t position, Instant now, rows::Misses* misses);
   Lane lane_of_added(std::int64_t order);
   void append(Chunk& chunk, std::span<const Value> row) const;
   std::deque<Chunk>* oldest_lane();

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "base/memory_account.h"
+#include "shard/sums/cells.h"
+#include "shard/sums/top_sum.h"
+#include "shard/sums/trail.h"
+
+namespace th::sums {
+
+// What the live rows of one window of one family come to, in one version of each of some partitions.
+struct KeptWindow {
+  struct Mark {
+    std::uint64_t trail = 0;
+    std::uint64_t position = 0;
+    std::uint64_t rows = 0;  // That match.
+  };
+
+  std::size_t size_bytes() const;
+
+  rows::Range window;
+  std::uint64_t reach = 0;             // If its two ends have to move farther than this, stored sums cost less.
+  bool is_proven = false;              // A second order has had use of it.
+  absl::InlinedVector<Mark, 4> marks;  // By shard.
+  Bytes legend;
+  std::vector<Int128> values;               // The legend's sums, and then its peaks.
+  std::shared_ptr<const TopLayout> layout;  // These two are empty without tops.
+  TopSum::State tops;
+};
+
+// The windows that a host has lately added up. An order takes the nearest of its family, moves it to its own ends and
+// versions by the rows that differ, and puts it back. So "the last 30 days" reads a few dozen rows and no record, and
+// the more calls there are the fewer. Each is exact for the positions that it names, so none is ever out of date: at
+// worst its trails no longer lead to an order's versions. Safe from any thread.
+class KeptWindows {
+ public:
+  // Where the windows of one family in some partitions are.
+  struct Place {
+    std::uint64_t name = 0;
+    std::uint64_t family = 0;
+    absl::InlinedVector<std::shared_ptr<Trail>, 8> trails;  // By shard.
+  };
+
+  explicit KeptWindows(Env& env);
+
+  bool is_on() const;
+  // The tables are by shard.
+  Place find(std::uint64_t family, std::span<const rows::TableVersion* const> tables);
+  // Null unless one is within its reach. No other order gets it until it is put back.
+  std::unique_ptr<KeptWindow> take(const Place& place, rows::Range window);
+  void put(const Place& place, std::unique_ptr<KeptWindow> kept);
+  void clear();
+  std::uint64_t size_bytes() const;
+
+ private:
+  // It has all that a search or an eviction looks at.
+  struct Slot {
+    std::uint64_t reach;
+    Instant wanted_until;
+    std::size_t size_bytes;
+    std::unique_ptr<KeptWindow> kept;
+  };
+  using Slots = absl::btree_map<std::pair<std::int64_t, std::int64_t>, Slot>;  // By the window's ends.
+  struct Followed {
+    std::shared_ptr<Trail> trail;
+    Instant used;
+  };
+
+  std::uint64_t capacity_bytes() const;
+  void tend();
+  // These two need the lock.
+  void shrink_to(std::uint64_t size_bytes);
+  void drop_unwanted_by(Instant instant);
+
+  Env& env_;
+  Timer next_tending_;
+
+  mutable std::mutex mutex_;                                                     // Guards the rest.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Slots> windows_;  // By family and name.
+  absl::flat_hash_map<const rows::Journal*, Followed> trails_;
+  std::uint64_t last_trail_ = 0;
+  std::uint64_t windows_bytes_ = 0;
+  std::uint64_t confined_bytes_ = UINT64_MAX;
+  bool is_tended_ = false;
+  MemoryAccount::Cache account_;
+};
+
+}  // namespace th::sums
