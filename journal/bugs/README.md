@@ -36,20 +36,15 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 ## Open
 
-- [Once a new column takes a renamed one's name, old writers fill the new one](an-old-writer-fills-a-reused-name.md)
 - [An array forgets the hours of an interval](array-forgets-the-hours-of-an-interval.md)
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
 - [Frequent deletes keep a replacement from ever ending](deletes-keep-a-replacement-from-ending.md)
-- [A topic that is read anew doubles rows whose key has a date](end-forgets-the-zone-of-dates.md)
-- [A fill puts an old value into a column that a later version has cleared](fill-undoes-a-cleared-value.md)
 - [The functions in pg_type have no numbers](functions-of-types-have-no-numbers.md)
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
-- [A follower that gains `--timezone` keeps dates at midnight UTC](later-zone-leaves-dates.md)
 - [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
 - [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
-- [After a rescue, `--resend` stores nothing of a file that is wholly lost](resend-of-a-lost-file-stores-nothing.md)
 - [A reset connection and one crash end a statement as if it had ended two nodes](reset-connection-counts-as-a-lost-node.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
@@ -60,19 +55,18 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A call that ended its node was passed to the next, until its deadline](call-ends-its-coordinators-in-turn.md)
 - [CASE did not guard a division within a subquery](case-does-not-guard-a-subquery.md)
-- [A copy that started by itself brought erased rows back](copy-brings-erased-rows-back.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [A restored cluster took its original's slot in PostgreSQL](drill-takes-the-originals-slot.md)
 - [A percentile of quotients, and a top by their extreme, go by floats](floats-of-quotients-that-remain.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [Deleting a large key on a tight disk stops its partition](large-delete-on-a-tight-disk-stops-its-partition.md)
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)
-- [A refill of a followed folder puts older values over newer ones](load-of-a-folder-goes-by-names.md)
 - [A load does not yield to an archive whose round takes over 10 s](load-outruns-a-slow-round.md)
 - [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A negative `long` is stopped as an overflow, and a cast of a large `size_t` is still negative](negative-long-is-stopped.md)
 - [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
+- [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 - [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [A follower that stopped for good left a transaction in some partitions only](stopped-follower-leaves-a-cut-batch.md)
@@ -131,6 +125,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [An aggregate of outer columns ran in the subquery](aggregate-of-outer-columns.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
+- [Once a new column takes a renamed one's name, old writers fill the new one](an-old-writer-fills-a-reused-name.md)
 - [A zone that no record keeps doubles rows if it is left out](an-unrecorded-zone-is-left-out.md)
 - [A good update of Debezium was rejected if the row's old key was bad](an-update-that-mends-a-key-is-rejected.md)
 - [After an upgrade, a topic that is made again still loses its first messages](an-upgraded-source-has-no-witness.md)
@@ -206,6 +201,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A copy of a local cluster wrote into the original's archive](copied-cluster-writes-the-originals-archive.md)
 - [A renamed table cannot be copied again after `--end`](copy-again-refused-after-end-and-rename.md)
 - [A replica asks departed nodes for a copy, and waits ever longer for each](copy-asks-departed-nodes.md)
+- [A copy that started by itself brought erased rows back](copy-brings-erased-rows-back.md)
 - [The copy of a truncated log undid that log's last rows](copy-of-a-log-undoes-its-last-rows.md)
 - [An old copy of the survivor of a rescue is served](copy-of-a-rescued-node.md)
 - [A copy of a result group needs a descriptor for each file](copy-of-results-needs-many-descriptors.md)
@@ -301,6 +297,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
 - [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
+- [A topic that is read anew doubles rows whose key has a date](end-forgets-the-zone-of-dates.md)
 - [`--end` served half of a transaction](end-keeps-half-a-transaction.md)
 - [`--end` said that the rows stay, and a first copy then replaced them](end-leaves-a-first-copy.md)
 - [`--end` left the slot once either table had been dropped](end-leaves-the-slot.md)
@@ -344,6 +341,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A file that only looks rotated is stored again](file-only-looks-rotated.md)
 - [A file with a padded title loads, but cannot be deleted](file-with-a-title-cannot-be-deleted.md)
 - [A table without a key drops the rows that two files start with](files-that-start-alike-share-rows.md)
+- [A fill puts an old value into a column that a later version has cleared](fill-undoes-a-cleared-value.md)
 - [Filling a new column used up the source's next version](fill-uses-up-a-version.md)
 - [A column that is filled and then renamed to a name here stays null](filled-blank-renamed-is-missed.md)
 - [A running follower asks for an `upgrade finish` that has been run](finished-upgrade-still-stops-a-follower.md)
@@ -498,6 +496,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A wave that left late sent its poll through a dead node](late-wave-polls-through-a-dead-node.md)
 - [Work that missed its deadline was not counted as load](late-work-is-no-load.md)
 - [The catalog's leader stalls on a later copy of the catalog that lies behind a cut link](later-catalog-behind-a-cut-link.md)
+- [A follower that gains `--timezone` keeps dates at midnight UTC](later-zone-leaves-dates.md)
 - [A leader that could make no checkpoint kept leading, and slowed all writes](leader-without-checkpoints.md)
 - [A learner with the best log stops a group for good](learner-blocks-every-election.md)
 - [After a rescue, a node that was still copying a partition counts as behind, though it has every entry](learner-stays-behind-after-a-rescue.md)
@@ -531,6 +530,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`--folders=columns` did nothing from within the folder](load-from-within-a-folder.md)
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [`load` left out objects with two slashes in a row, and succeeded](load-leaves-out-odd-keys.md)
+- [A refill of a followed folder puts older values over newer ones](load-of-a-folder-goes-by-names.md)
 - [A load outruns the archive, and leaves times that cannot be restored](load-outruns-the-archive.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
 - [`load` stores half of a last value](load-stores-half-a-value.md)
@@ -819,7 +819,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [A repeated `archive start` began a new archive under a lost mount](repeated-start-labels-an-empty-mount-point.md)
 - [Replaced versions stopped a rollback with a final refusal](replaced-versions-stop-a-rollback.md)
-- [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [After a rescue had lost a source's record, a compacted topic left a deleted row in place](rescue-and-a-compacted-topic.md)
 - [A rescue said that tokens had ended when none had](rescue-claims-that-tokens-ended.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
@@ -850,6 +849,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A rescued partition never learns of the changes of tables that its survivor had missed](rescued-partition-lacks-a-table.md)
 - [A rescue of the standby closes every table to loads](rescued-standby-closes-tables.md)
 - [`--resend` gave a lost record's id to another file](resend-gives-a-lost-id-to-another-file.md)
+- [After a rescue, `--resend` stores nothing of a file that is wholly lost](resend-of-a-lost-file-stores-nothing.md)
 - [After a rescue, `--resend` takes the equal rows of a body for a new file's own](resend-takes-a-bodys-rows.md)
 - [Sending again what was written during a backup erased rows and brought back deleted ones](resending-after-a-restore.md)
 - [An insert that is sent again after a restore can conflict, and leave deleted what it had put back](resent-insert-conflicts-after-a-restore.md)

@@ -54,10 +54,11 @@ std::optional<Prospect> find_prospect(const Catalog& catalog, const CatalogChang
 // It asks each live service that reads the table, and then each page of the table's sources.
 class ColumnChange : public std::enable_shared_from_this<ColumnChange> {
  public:
-  ColumnChange(ApiParts& parts, CatalogChange change, ChangeOrigin origin, Done<Unheard> done)
+  ColumnChange(ApiParts& parts, CatalogChange change, ChangeOrigin origin, bool reuses_names, Done<Unheard> done)
       : parts_(parts),
         change_(std::move(change)),
         origin_(std::move(origin)),
+        reuses_names_(reuses_names),
         deadline_(origin_.arrived.value_or(parts.env.loop.now()) + parts.env.limits.catalog_change_deadline),
         done_(std::move(done)) {}
 
@@ -143,8 +144,9 @@ class ColumnChange : public std::enable_shared_from_this<ColumnChange> {
       has_unrecorded_files_ = has_unrecorded_files_ && source.name != kAdoptionMark;
       TH_TRY(check_source_goes_on(reading_, next_.name, source));
     }
-    if (page.size() == ListSources::kPage || !has_unrecorded_files_) return {};
-    return check_unrecorded_files(reading_, next_.name);
+    if (page.size() == ListSources::kPage) return {};
+    if (has_unrecorded_files_) TH_TRY(check_unrecorded_files(reading_, next_.name));
+    return reuses_names_ ? Result<>() : check_writers_go_on(reading_);
   }
 
   const TableInfo& table() const { return catalog_->tables.at(next_.name); }
@@ -154,6 +156,7 @@ class ColumnChange : public std::enable_shared_from_this<ColumnChange> {
   ApiParts& parts_;
   CatalogChange change_;
   ChangeOrigin origin_;
+  const bool reuses_names_;
   const Instant deadline_;
   Done<Unheard> done_;
   std::shared_ptr<const Catalog> catalog_;
@@ -163,23 +166,27 @@ class ColumnChange : public std::enable_shared_from_this<ColumnChange> {
 };
 
 // If this node's copy misleads it here, the catalog misses the mark, and asks for a retry.
-void submit(ApiParts& parts, CatalogChange change, ChangeOrigin origin, Done<Unheard> done) {
+void submit(ApiParts& parts, CatalogChange change, ChangeOrigin origin, bool reuses_names, Done<Unheard> done) {
   const bool is_new_kind = std::holds_alternative<RenameColumn>(change) || std::holds_alternative<DropColumn>(change);
   if (!is_new_kind && !find_prospect(*parts.cluster.catalog(), change))
     return parts.cluster.change(std::move(change), std::move(done), std::move(origin));
-  std::make_shared<ColumnChange>(parts, std::move(change), std::move(origin), std::move(done))->start();
+  std::make_shared<ColumnChange>(parts, std::move(change), std::move(origin), reuses_names, std::move(done))->start();
 }
 
 }  // namespace
 
 Result<> change_columns(ApiParts& parts, Exchange& exchange, CatalogChange change) {
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  submit(parts, std::move(change), std::move(origin), exchange.answer<Unheard>(render_unheard));
+  auto options = TH_TRY(exchange.options());
+  const auto reuse = options.extract("reuse_names");
+  if (!options.empty() || (reuse && reuse.mapped() != "true"))
+    return fail(Code::bad_request, "bad_option", "the only option here is reuse_names=true");
+  submit(parts, std::move(change), std::move(origin), !reuse.empty(), exchange.answer<Unheard>(render_unheard));
   return {};
 }
 
 void begin_checked_stage(ApiParts& parts, BeginStage begin, ChangeOrigin origin, Done<Unheard> done) {
-  submit(parts, std::move(begin), std::move(origin), std::move(done));
+  submit(parts, std::move(begin), std::move(origin), /*reuses_names=*/false, std::move(done));
 }
 
 }  // namespace th

@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/load/delta_mirror.h"
+#include "cli/load/folder_order.h"
 #include "cli/load/lake_tables.h"
 #include "cli/load/places.h"
 #include "cli/load/progress.h"
@@ -23,6 +24,7 @@ struct LoadOptions {
   std::string schema;  // A path.
   bool forget_deleted = false;
   bool propose = false;
+  std::string order;
   // For a Delta table.
   bool copy_again = false;
   bool end = false;
@@ -80,7 +82,8 @@ Result<> report(const std::string& table, const load::Sent& sent, std::chrono::d
   if (totals.counts.contains("stale")) {
     fmt::print(stderr,
                "A stale row was not stored, as its key has the same or a greater version, or had when it was deleted. "
-               "To set columns that are null and keep the version, give --on-conflict=fill.\n");
+               "To set columns that are null and keep the version, give --on-conflict=fill, with the stored version or "
+               "none.\n");
   }
   return {};
 }
@@ -104,19 +107,26 @@ Result<> run_delta(const LoadOptions& options, const std::string& root) {
   return report(options.table, {totals}, std::chrono::steady_clock::now() - start);
 }
 
-// Where the later row wins, the files of a followed folder go in the order of its follower.
-Result<> order_as_followed(Client& client, const load::RemoteTable& table, const LoadOptions& options,
-                           std::vector<std::string>& paths) {
+// Gives the folders whose order nobody has stated, though it decides. A follower's record states it too.
+Result<std::vector<std::string>> settle_order(Client& client, const load::RemoteTable& table,
+                                              const LoadOptions& options, std::vector<std::string>& paths) {
+  std::vector<std::string> folders;
+  if (options.order == "times") {
+    if (std::ranges::any_of(paths, [](const std::string& path) { return path == "-" || is_s3(path); }))
+      return fail(Code::bad_request, "usage", "--order=times is for local files");
+    load::sort_by_times(paths);
+  }
   const std::string& on_conflict = options.loading.choices.on_conflict;
-  if (on_conflict != "replace" && on_conflict != "update") return {};
-  std::error_code ignored;  // The load names a file that has gone.
-  if (options.files.size() != 1 || !std::filesystem::is_directory(options.files.front(), ignored)) return {};
-  const std::string name = load::mirror_name(load::root_path(options.files.front()));
-  if (TH_TRY(table.find_sources(client, std::array{name})).empty()) return {};
-  std::map<std::string, std::filesystem::file_time_type> times;
-  for (const std::string& path : paths) times[path] = std::filesystem::last_write_time(path, ignored);
-  std::ranges::stable_sort(paths, {}, [&times](const std::string& path) { return times.at(path); });
-  return {};
+  if (!options.order.empty() || (on_conflict != "replace" && on_conflict != "update")) return folders;
+  std::error_code ignored;
+  for (const std::string& path : options.files)
+    if (std::filesystem::is_directory(path, ignored)) folders.push_back(path);
+  const bool is_followed =
+      options.files.size() == 1 && folders.size() == 1 &&
+      !TH_TRY(table.find_sources(client, std::array{load::mirror_name(load::root_path(folders.front()))})).empty();
+  if (is_followed) load::sort_by_times(paths);
+  if (is_followed || table.schema().version_by || numbering_columns(table.schema())) folders.clear();
+  return folders;
 }
 
 Result<> run_load(const LoadOptions& options) {
@@ -141,7 +151,7 @@ Result<> run_load(const LoadOptions& options) {
   Client client = TH_TRY(Client::open(loading.client));
   const load::RemoteTable table = TH_TRY(open_table(client, options));
   client.outlast_restarts();
-  TH_TRY(order_as_followed(client, table, options, paths));
+  loading.unordered_folders = TH_TRY(settle_order(client, table, options, paths));
 
   const auto start = std::chrono::steady_clock::now();
   const load::Sent sent = (options.replace ? load::replace_rows : load::load_files)(client, table, loading, paths);
@@ -188,6 +198,8 @@ void add_load_command(CLI::App& app) {
   command
       .add_flag("--resend", loading.choices.resend, "Send the loaded rows again too, which brings deleted ones back")
       ->excludes(replace);
+  command.add_option("--order", options->order, "In which a folder's files apply, where the later row wins")
+      ->check(CLI::IsMember({"names", "times"}));
   command.add_option("--format", loading.reading.format, "If the name and the first bytes mislead")
       ->check(CLI::IsMember({"csv", "json"}));
   command.add_option("--jobs", loading.jobs, "Requests at a time; one where the order of rows decides")

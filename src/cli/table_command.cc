@@ -23,8 +23,12 @@ struct TableOptions {
   load::FileOptions reading;
   unsigned limit = 0;  // Zero unless it was given.
   bool yes = false;
+  bool reuses_names = false;
 
   std::string path() const { return "/v1/tables/" + url_escape(name); }
+  std::string path_of_change(const char* step) const {
+    return path() + step + (reuses_names ? "?reuse_names=true" : "");
+  }
 };
 
 Result<Bytes> read_input(const std::string& path, const Result<load::Input>& input) {
@@ -55,15 +59,15 @@ Result<> show(const TableOptions& options) {
 
 Result<> put(const TableOptions& options) {
   Bytes schema = TH_TRY(read_input(options.file, load::open_input(options.file, nullptr)));
-  TH_TRY(request_change(options.client,
-                        {"PUT", options.path(), {{"content-type", "application/json"}}, std::move(schema)}));
+  TH_TRY(request_change(
+      options.client, {"PUT", options.path_of_change(""), {{"content-type", "application/json"}}, std::move(schema)}));
   fmt::print("Table {} is ready.\n", options.name);
   return {};
 }
 
 Result<> change_column(const TableOptions& options, const char* step, const Json& body) {
   return request_change(options.client,
-                        {"POST", options.path() + step, {{"content-type", "application/json"}}, body.dump()});
+                        {"POST", options.path_of_change(step), {{"content-type", "application/json"}}, body.dump()});
 }
 
 Result<> rename_column(const TableOptions& options) {
@@ -188,12 +192,14 @@ void add_table_command(CLI::App& app) {
   };
   add_action(command, "list", "List the tables", options, list);
   named("show", "Print a table's schema", show);
-  named("put", "Create a table, add or widen columns, allow nulls, or set its indexes and retention", put)
-      .add_option("SCHEMA", options->file, "A JSON file; - is standard input")
-      ->required();
+  CLI::App& define =
+      named("put", "Create a table, add or widen columns, allow nulls, or set its indexes and retention", put);
+  define.add_option("SCHEMA", options->file, "A JSON file; - is standard input")->required();
   CLI::App& rename = named("rename-column", "Give a column another name", rename_column);
   rename.add_option("OLD", options->column)->required();
   rename.add_option("NEW", options->new_name)->required();
+  for (CLI::App* change : {&define, &rename})
+    change->add_flag("--reuse-names", options->reuses_names, "No writer still uses a renamed column's former name");
   named("drop-column", "Erase a column and its values", drop_column).add_option("NAME", options->column)->required();
   named("drop", "Erase a table and its rows", drop).add_flag("--yes", options->yes, "Confirms it");
   named("purge", "Take deleted rows, dropped columns and dropped tables off every disk now", purge)

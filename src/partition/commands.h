@@ -41,6 +41,9 @@ enum class ErasedRows : std::uint8_t {
   unknown,    // The table is no mirror.
   stay_out,   // This is a copy that nobody has asked for.
   come_back,  // The source has changed them since, or the operator wants all its rows. They count as deleted no more.
+  // Like stay_out, but it reads its source as the stored rows were read. So the source has changed a row that has other
+  // values than the deleted one, and that comes back.
+  come_back_if_changed,
 };
 
 struct WriteRows {
@@ -90,6 +93,7 @@ struct UpdateRows {
   Since<3, bool> fills;  // It sets only the columns that are null in the stored row, and never its version.
   Since<3, std::uint64_t> names_version;
   Since<4, std::uint64_t> unconfirmed_version;
+  Since<4, bool> fills_unless_older;  // See rows::Fill.
 };
 
 struct DeleteRows {
@@ -107,6 +111,7 @@ struct DeleteRows {
   Since<3, std::uint64_t> names_version;
   Since<4, bool> of_mirror;  // DeletedVersions then remembers it for ever, with or without versions.
   Since<4, std::uint64_t> unconfirmed_version;
+  Since<4, bool> marks_table;  // For a mirror whose rows have no key, which a copy would number anew. See AskErased.
 };
 
 // An empty list of values of the partition column.
@@ -185,6 +190,11 @@ struct DrawTurn {
   TableId table;
   bool raises = false;      // Otherwise it gives the present turn, which commands that only add rows share.
   std::int64_t now_us = 0;  // A new turn is at least this, so a counter that has been forgotten starts high enough.
+};
+
+// Changes nothing. Its outcome is an encoded Result<bool>: whether a DeleteRows that marks the table has deleted a row.
+struct AskErased {
+  TableId table;
 };
 
 // Says how far the records of some sources have come. See TakenRows.
@@ -266,6 +276,6 @@ struct HoldState {
 // Code::not_found. A RestoreStep gives a RestoreOutcome.
 using PartitionCommand = std::variant<WriteRows, DeleteRows, PutTable, DropTable, ExpireRows, AgeWrites, RestoreStep,
                                       UpdateRows, ClaimKey, RaiseTableFloor, HoldState, AskSource, UseSources,
-                                      AskDefinition, ApplyChanges, SettleSources, AskTraces, DrawTurn>;
+                                      AskDefinition, ApplyChanges, SettleSources, AskTraces, DrawTurn, AskErased>;
 
 }  // namespace th

@@ -139,8 +139,9 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Upda
     return Outcome(fail(Code::bad_request, "bad_batch", "an update is malformed"));
   if (user.old_claims) TH_TRY(user.old_claims->prolong(table.shape(), *batch));
   const rows::RowSet outdated = TH_TRY(contents.deleted.outdated(table.shape(), user.scope_of(update), *batch));
-  Outcome outcome =
-      TH_TRY(table.update(*batch, update.given, update.most_bytes, update.today_us, outdated, *update.fills));
+  using enum rows::Fill;
+  const rows::Fill fill = !*update.fills ? no : *update.fills_unless_older ? unless_older : from_any_version;
+  Outcome outcome = TH_TRY(table.update(*batch, update.given, update.most_bytes, update.today_us, outdated, fill));
   if (outcome && !*update.counts_ties) forget_ties(*outcome);
   if (*update.has_no_source && outcome && outcome->inserted > 0) user.has_plain_rows = update.has_no_source;
   if (!*update.has_no_source) user.end_watch();
@@ -157,11 +158,16 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
   const auto batch = open_keyed(table, erase.primary_keys);
   if (!batch) return Outcome(std::unexpected(batch.error()));
   if (user.old_claims) TH_TRY(user.old_claims->erase(table.shape(), erase.partition_keys, *batch));
-  if (!*erase.of_mirror && (!schema.version_by || erase.keep_us == 0))
-    return Outcome(WriteOutcome{.deleted = TH_TRY(table.erase(erase.partition_keys, *batch))});
-  const std::int64_t until_us = contents.writes.surely_after(*erase.of_mirror ? kForEver : erase.keep_us);
-  return Outcome(TH_TRY(
-      contents.deleted.erase(table, user.scope_of(erase), erase.partition_keys, *batch, until_us, *erase.of_mirror)));
+  WriteOutcome outcome;
+  if (*erase.of_mirror || (schema.version_by && erase.keep_us != 0)) {
+    const std::int64_t until_us = contents.writes.surely_after(*erase.of_mirror ? kForEver : erase.keep_us);
+    outcome = TH_TRY(
+        contents.deleted.erase(table, user.scope_of(erase), erase.partition_keys, *batch, until_us, *erase.of_mirror));
+  } else {
+    outcome.deleted = TH_TRY(table.erase(erase.partition_keys, *batch));
+  }
+  if (*erase.marks_table && outcome.deleted > 0) TH_TRY(contents.deleted.mark(erase.table));
+  return Outcome(std::move(outcome));
 }
 
 // Leaves out the rows that are not in `fresh`, and counts them as duplicates.
@@ -304,6 +310,11 @@ Result<Bytes> ask_traces(Contents& contents, const AskTraces& ask) {
   return encode(Result<SourceTraces>(TH_TRY(find_traces(contents.writes, ask))));
 }
 
+Result<Bytes> ask_erased(Contents& contents, const AskErased& ask) {
+  if (!contents.tables.contains(ask.table)) return no_table_for_rows(contents, ask.table);
+  return encode(Result<bool>(TH_TRY(contents.deleted.is_marked(ask.table))));
+}
+
 Result<Bytes> give_turn(Contents& contents, const DrawTurn& draw, LogIndex index) {
   if (!contents.tables.contains(draw.table)) return no_table_for_rows(contents, draw.table);
   return encode(Result<std::uint64_t>(TH_TRY(draw_turn(contents.writes, draw, contents.restored.place_of(index)))));
@@ -428,6 +439,7 @@ Result<Bytes> Contents::replay(const PartitionCommand& command, LogIndex index) 
           [&](const ApplyChanges& changes) -> Applied { return take_changes(*this, changes, index); },
           [&](const SettleSources& settled) -> Applied { return settle_sources(*this, settled, index); },
           [&](const AskTraces& ask) -> Applied { return ask_traces(*this, ask); },
+          [&](const AskErased& ask) -> Applied { return ask_erased(*this, ask); },
           [&](const DrawTurn& draw) -> Applied { return give_turn(*this, draw, index); },
           [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
           [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },

@@ -14,7 +14,7 @@ namespace th {
 // schema's Heritage, which says whether the version outlasts a new schema.
 //
 // A mirror also keeps its clients' deletes under the hash that a table without versions has, so that they outlast any
-// change of its version_by. See ErasedRows.
+// change of its version_by. In the place of a version, those have a hash of the row's values. See ErasedRows.
 class DeletedVersions {
  public:
   enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };
@@ -36,6 +36,9 @@ class DeletedVersions {
   // the deletes of rows that come back are forgotten.
   Result<rows::RowSet> outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows,
                                 ErasedRows erased = ErasedRows::unknown, bool by_version = true);
+  // See AskErased.
+  Result<> mark(TableId table);
+  Result<bool> is_marked(TableId table);
   Result<> expire(std::int64_t clock_us);
 
   // Whether it has added whole blocks since the last call. They wait for a checkpoint.

@@ -218,6 +218,7 @@ class Trial {
     const double named = random_.one_of({0.2, 0.6, 0.6, 1.0});
     UpdateRows command = from_node(UpdateRows{write_id(), table_});
     command.fills.set(level_, random_.chance(0.4));
+    command.fills_unless_older.set(level_, *command.fills && random_.chance(0.7));
     command.most_bytes = random_.chance(0.1) ? random_.below(2000) : 1_GiB;
     Rows whole;
     Rows sent;
@@ -238,7 +239,8 @@ class Trial {
       command.given.append(given);
     }
     command.rows = batch_of(schema, sent);
-    const Result<WriteOutcome> expected = model_.update(batch, command.most_bytes, *command.fills);
+    const Result<WriteOutcome> expected =
+        model_.update(batch, command.most_bytes, *command.fills, *command.fills_unless_older);
     if (expected && *command.fills) filled_ += expected->updated;
     if (expected) return expect_once(std::move(command), *expected);
     expect_refusal(command, expected.error().reason);

@@ -54,7 +54,8 @@ struct ModelTable {
   // Positions of columns, with their new values.
   using Changes = std::map<std::size_t, Cell>;
 
-  Result<WriteOutcome> update(const std::vector<Changes>& batch, std::uint64_t most_bytes, bool fills = false) {
+  Result<WriteOutcome> update(const std::vector<Changes>& batch, std::uint64_t most_bytes, bool fills = false,
+                              bool heeds_versions = false) {
     WriteOutcome outcome;
     std::map<Row, Row> staged;
     for (std::uint32_t at = 0; at < batch.size(); ++at) {
@@ -63,7 +64,13 @@ struct ModelTable {
       const Row* old = staged.contains(key) ? &staged[key] : rows.contains(key) ? &rows[key] : nullptr;
       Row row = old != nullptr ? *old : Row(schema.columns.size());
       if (fills && old != nullptr) {
-        if (fill(row, batch[at], outcome)) staged[key] = row;
+        const auto version = batch[at].find(schema.version_by.value - 1);
+        if (heeds_versions && schema.version_by && version != batch[at].end() && version->second != Cell() &&
+            version->second < cell(row, schema.version_by)) {
+          ++outcome.stale;
+        } else if (fill(row, batch[at], outcome)) {
+          staged[key] = row;
+        }
         continue;
       }
       for (const auto& [position, value] : batch[at]) row[position] = value;

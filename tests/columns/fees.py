@@ -14,6 +14,7 @@ from harness import ROOT, Cluster, Response, tallyhost
 
 SMALL_BLOCKS = {"memory_table_rows": 32, "block_rows": 128, "compare_reuse_one_in": 1}
 PATIENT = {"Tallyhost-Deadline-Ms": "10000"}
+REUSE = "?reuse_names=true"
 START = datetime(2026, 1, 1, tzinfo=UTC)
 _serials = itertools.count()
 
@@ -53,21 +54,21 @@ def ask(cluster: Cluster, sql: str) -> Any:
     return cluster.retrying("POST", "/v1/query", {"sql": sql}, headers=PATIENT).ok()["rows"]
 
 
-def rename(cluster: Cluster, table: str, old: str, new: str, **options: Any) -> Response:
-    return cluster.retrying("POST", f"/v1/tables/{table}/rename-column", {"column": old, "name": new}, **options)
+def rename(cluster: Cluster, table: str, old: str, new: str, query: str = "", **options: Any) -> Response:
+    return cluster.retrying("POST", f"/v1/tables/{table}/rename-column{query}", {"column": old, "name": new}, **options)
 
 
 def drop(cluster: Cluster, table: str, name: str, **options: Any) -> Response:
     return cluster.retrying("POST", f"/v1/tables/{table}/drop-column", {"column": name}, **options)
 
 
-def alter(cluster: Cluster, table: str, name: str, **fields: Any) -> Response:
+def alter(cluster: Cluster, table: str, name: str, query: str = "", **fields: Any) -> Response:
     """Puts the table's schema with these fields of one column changed, or with that column added."""
     schema = cluster.retrying("GET", f"/v1/tables/{table}").ok()
     if not any(column["name"] == name for column in schema["columns"]):
         schema["columns"].append({"name": name, "nullable": True})
     next(column for column in schema["columns"] if column["name"] == name).update(fields)
-    return cluster.retrying("PUT", f"/v1/tables/{table}", schema)
+    return cluster.retrying("PUT", f"/v1/tables/{table}{query}", schema)
 
 
 @pytest.fixture(scope="session")

@@ -8,7 +8,7 @@ from typing import Any
 
 from conftest import StartCluster
 from exports import table_rows
-from fees import SMALL_BLOCKS, alter, ask, drop, first_columns, refusal, rename, schema_of, time_of
+from fees import REUSE, SMALL_BLOCKS, alter, ask, drop, first_columns, refusal, rename, schema_of, time_of
 from fees import services as services
 from harness import Cluster, eventually
 from small_tables import create, create_with, stored
@@ -45,7 +45,7 @@ def test_writers_keep_a_former_name_until_another_column_takes_it(cluster: Clust
         cluster.cli("table", "rename-column", table, "v", "x")
     write(cluster, table, {"id": 2, "v": 3}, "?unknown_columns=ignore").ok()
     assert cluster.retrying("POST", "/v1/query", {"sql": f"select v from {table}"}).status == 400
-    rename(cluster, table, "w", "v").ok()
+    rename(cluster, table, "w", "v", REUSE).ok()
     write(cluster, table, {"id": 3, "v": 4}).ok()
     assert write(cluster, table, {"id": 1, "v": 1, "w": 2}, headers={"Idempotency-Key": "one"}).ok() == first
     assert [(row["x"], row["v"]) for row in stored(cluster, table)] == [(1, 2), (3, None), (None, 4)]
@@ -197,7 +197,7 @@ def test_a_node_that_has_missed_the_changes_misplaces_nothing(start_cluster: Sta
     write(cluster, table, {"v": 1, "w": 2}, node=late).ok()
     cluster.pause(late)
     for old, new in (("v", "passing"), ("w", "v"), ("passing", "w")):
-        rename(cluster, table, old, new).ok()
+        rename(cluster, table, old, new, REUSE).ok()
     alter(cluster, table, "v", type="int64", nullable=True).ok()
     cluster.insert(table, [{"k": 2, "w": 3}])
     rows, key = [{"k": 3, "v": 5, "w": 6}], {"Idempotency-Key": "late"}

@@ -17,7 +17,7 @@ from typing import Any
 import pytest
 from archives import now
 from conftest import StartCluster
-from fees import SMALL_BLOCKS, Column, ask, drop, first_columns, refusal, rename, schema_of, time_of
+from fees import REUSE, SMALL_BLOCKS, Column, ask, drop, first_columns, refusal, rename, schema_of, time_of
 from fees import services as services
 from harness import Cluster, Response
 from test_standby import await_current
@@ -206,7 +206,7 @@ class Run:
 
     def rename_to(self, column: Column, name: str) -> None:
         old = column.name
-        self.beside_traffic(lambda: rename(self.cluster, "fees", old, name), self.new_row()).ok()
+        self.beside_traffic(lambda: rename(self.cluster, "fees", old, name, REUSE), self.new_row()).ok()
         column.name = name
 
     def free_name(self) -> str:
@@ -227,7 +227,7 @@ class Run:
         wanted = copy.deepcopy(self.model)
         change(wanted)
         answer = self.beside_traffic(
-            lambda: self.cluster.retrying("PUT", "/v1/tables/fees", wanted.schema()), self.new_row()
+            lambda: self.cluster.retrying("PUT", f"/v1/tables/fees{REUSE}", wanted.schema()), self.new_row()
         )
         if answer.status == 200:
             change(self.model)

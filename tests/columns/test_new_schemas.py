@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from fees import alter, ask, drop, refusal, rename
+from fees import REUSE, alter, ask, drop, refusal, rename
 from harness import Cluster, Response, eventually, tallyhost
 from small_tables import create
 
@@ -146,7 +146,7 @@ def test_a_live_service_keeps_its_column(cluster: Cluster, built: dict[str, Path
     bills = Bills(cluster, tmp_path)
     cluster.deploy("bills", built["total"])
     rename(cluster, "bills", "total", "cents").ok()
-    alter(cluster, "bills", "total", type="int64").ok()
+    alter(cluster, "bills", "total", REUSE, type="int64").ok()
     assert "break service bills" in bills.replace("k n sent seen - total?").stderr
     assert bills.replace("k n sent seen cents? total?").returncode == 0
     assert bills.total() == 350
@@ -191,7 +191,7 @@ def test_no_rollback_takes_rows_in_another_order(cluster: Cluster, built: dict[s
     first = cluster.deploy("bills", built["in_order"])["version"]
     cluster.deploy("bills", built["other"])
     for old, new in (("sent", "x"), ("seen", "sent"), ("x", "seen")):
-        rename(cluster, "bills", old, new).ok()
+        rename(cluster, "bills", old, new, REUSE).ok()
     assert bills.replace("k n seen sent total? other?", order_by="sent").returncode == 0
     refused = bills.roll_back(first)
     assert (refused.status, "ordered by" in refused.json()["detail"]) == (400, True)
@@ -221,12 +221,25 @@ def test_only_an_admin_swaps_in_a_new_schema_and_the_log_says_who(cluster: Clust
     eventually(lambda: f"audit: POST {path}/stages/{stage}/swap by importer: 200" in cluster.log(1))
 
 
-@pytest.mark.xfail(
-    strict=True, reason="nothing tells a writer that knows only the old name from one that means the new"
-)
 def test_an_old_writer_does_not_fill_the_column_that_took_its_name(cluster: Cluster) -> None:
     table = create(cluster, schema("k n total?"))
     rename(cluster, table, "total", "cents").ok()
-    if alter(cluster, table, "total", type="int64").status == 200:
-        written = cluster.retrying("POST", f"/v1/tables/{table}/rows", [{"k": 1, "n": 1, "total": 5}])
-        assert written.status != 200 or ask(cluster, f"select cents from {table}") == [{"cents": 5}]
+    for name in "total", "Total":
+        assert refusal(alter(cluster, table, name, type="int64")) == (409, "breaks_writer")
+    assert refusal(rename(cluster, table, "n", "total")) == (409, "breaks_writer")
+    cluster.retrying("POST", f"/v1/tables/{table}/rows", [{"k": 1, "n": 1, "total": 5}]).ok()
+    assert ask(cluster, f"select cents from {table}") == [{"cents": 5}]
+
+
+def test_a_name_is_reused_on_the_operators_word(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, schema("k n total? fee? old?"))
+    for old, new in ("total", "cents"), ("cents", "total"), ("total", "cents"):
+        rename(cluster, table, old, new).ok()
+    drop(cluster, table, "old").ok()
+    rename(cluster, table, "fee", "old").ok()  # No column has its values any more.
+    (tmp_path / "new.json").write_text(json.dumps(schema("k n cents? old? total?")))
+    assert "--reuse-names" in cluster.cli("table", "put", table, tmp_path / "new.json", check=False).stderr
+    cluster.cli("table", "put", table, tmp_path / "new.json", "--reuse-names")
+    cluster.cli("table", "rename-column", table, "cents", "fee", "--reuse-names")
+    cluster.insert(table, [{"k": 1, "n": 1, "total": 5, "fee": 2}])
+    assert ask(cluster, f"select fee, old, total from {table}") == [{"fee": 2, "old": None, "total": 5}]

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from exports import table_rows
+from fees import alter, drop
 from harness import Cluster
 from pairs import NOTED, Pair
 from pairs import server as server
@@ -85,7 +86,6 @@ def test_a_row_that_is_inserted_after_a_truncation_comes(
         assert after(pair, follower, "vacuum full $") == [1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="a copy of a Delta table does not know which rows its commits have changed")
 def test_a_delta_row_with_other_values_comes(cluster: Cluster, tmp_path: Path) -> None:
     table = create_with(cluster, v="string")
     write_deltalake(tmp_path, pa.table({"k": [1, 2], "id": [1, 2], "v": ["Ann", "Bob"]}))
@@ -94,6 +94,42 @@ def test_a_delta_row_with_other_values_comes(cluster: Cluster, tmp_path: Path) -
     write_deltalake(tmp_path, pa.table({"k": [1, 2], "id": [1, 2], "v": ["Cy", "Di"]}), mode="overwrite")
     cluster.cli("load", table, tmp_path)
     assert ids(cluster, table) == [1, 2]
+
+
+@pytest.mark.parametrize("change", ["option", "added column", "dropped column"])
+def test_another_reading_of_a_delta_row_is_no_change(cluster: Cluster, tmp_path: Path, change: str) -> None:
+    table = create_with(cluster, v="string")
+    flags = ["--unknown-columns=ignore"]
+
+    def rewrite(value: str) -> list[int]:
+        rows = {"k": [1, 2, 3], "id": [1, 2, 3], "v": [value] * 3, "w": ["x"] * 3}
+        write_deltalake(tmp_path, pa.table(rows), mode="overwrite")
+        cluster.cli("load", table, tmp_path, *flags)
+        return ids(cluster, table)
+
+    rewrite("n/a")
+    erase(cluster, table, 2)
+    if change == "option":
+        alter(cluster, table, "v", nullable=True).ok()
+        rewrite("n/a")
+        flags.append("--null=n/a")
+    else:
+        (alter(cluster, table, "w", type="string") if change == "added column" else drop(cluster, table, "v")).ok()
+    cluster.retrying("POST", f"/v1/tables/{table}/deletions", [{"k": 3, "id": 3}]).ok()
+    assert [rewrite("n/a") for _ in range(3)] == [[1]] * 3
+    assert rewrite("Di") == ([1] if change == "dropped column" else [1, 2, 3])
+
+
+@pytest.mark.xfail(strict=True, reason="a copy that reads its source otherwise cannot compare a row's values")
+def test_a_change_that_comes_with_a_migration_brings_its_row_back(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ values (1, 1, 5, 'old')")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+    erase(cluster, pair.name, 1)
+    pair.run("update $ set note = 'new'; alter table $ alter step type int8")
+    with pair.follow() as follower:
+        assert after(pair, follower, "") == [1]
 
 
 def test_a_rewrite_of_a_delta_table_leaves_it_out(cluster: Cluster, tmp_path: Path) -> None:
@@ -120,13 +156,19 @@ def test_without_a_key_a_rewrite_stops_the_mirror(cluster: Cluster, tmp_path: Pa
     assert ids(cluster, table) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="where rows without a key expire, nothing shows that one was deleted")
 def test_without_a_key_but_with_a_retention_it_stays_out(cluster: Cluster, tmp_path: Path) -> None:
     columns = [*schema()["columns"], {"name": "at", "type": "timestamp"}]
     table = create(cluster, {**schema(), "columns": columns, "order_by": "at", "retention_s": 3650 * 86400})
-    write_deltalake(tmp_path, pa.table({"k": [1, 2, 3], "item": ["tea"] * 3, "at": [today()] * 3}))
+    write_deltalake(tmp_path, pa.table({"k": [1, 2, 3, 4, 5], "item": ["tea"] * 5, "at": [today()] * 5}))
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 9)  # It has no such row.
+    DeltaTable(tmp_path).delete("k = 5")
     cluster.cli("load", table, tmp_path)
     erase(cluster, table, 2)
     DeltaTable(tmp_path).delete("k = 3")
-    cluster.cli("load", table, tmp_path, check=False)
-    assert 2 not in ids(cluster, table)
+    assert "--copy-again" in refusal(cluster, table, tmp_path)
+    assert ids(cluster, table) == [1, 3, 4]
+    cluster.cli("load", table, tmp_path, "--copy-again")
+    DeltaTable(tmp_path).delete("k = 4")
+    cluster.cli("load", table, tmp_path)
+    assert ids(cluster, table) == [1, 2]

@@ -29,9 +29,11 @@ def test_a_later_zone_moves_no_key(cluster: Cluster, postgres: Postgres) -> None
         follower.await_following()
     pair.run("update $ set seen = '2026-03-02 12:00'")
     seen = "2026-03-02T11:00:00Z"
-    with pair.follow("--timezone=Europe/Paris") as follower:
+    assert "--copy-again" in pair.refusal("--timezone=Europe/Paris")
+    assert values(cluster, pair.name) == [["2026-03-01T00:00:00Z", None]]
+    with pair.follow("--timezone=Europe/Paris", "--copy-again") as follower:
         follower.until(lambda: any(row[1] for row in values(cluster, pair.name)))
-    assert values(cluster, pair.name) == [["2026-03-01T00:00:00Z", seen]]
+    assert values(cluster, pair.name) == [["2026-02-28T23:00:00Z", seen]]
     assert "with --timezone=Europe/Paris" in pair.refusal("--timezone=Europe/Rome")
     with pair.follow("--timezone=Europe/Rome", "--copy-again") as follower:
         assert catches_up(cluster, pair.name, follower)

@@ -54,6 +54,20 @@ def test_a_replayed_event_takes_no_row_back(cluster: Cluster, broker: Broker) ->
     assert topic.read() == [4]
 
 
+@pytest.mark.parametrize(
+    "between",
+    [10, pytest.param(250_000, marks=pytest.mark.xfail(strict=True, reason="only so many events are remembered"))],
+)
+def test_a_replay_is_known_after_a_restart(cluster: Cluster, broker: Broker, between: int) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    topic.log.add(event(1, 10, "c"), KEY)
+    for lsn in range(20, 20 + between):
+        topic.log.add(event(2, lsn), KEY)
+    assert topic.read() == [2]
+    topic.log.add(event(1, 10, "c"), KEY)
+    assert topic.read() == [2]
+
+
 def test_a_stale_row_after_a_compaction_stops_it(cluster: Cluster, broker: Broker) -> None:
     topic = Topic(cluster, broker, VERSIONS)
     broker.create(topic.table, policy="compact")
@@ -143,12 +157,24 @@ def test_iso_times_without_a_zone_are_local(cluster: Cluster, broker: Broker) ->
     assert hours == ["2026-01-16T03", "2026-01-15T05", "2026-01-15T22"]
 
 
-@pytest.mark.xfail(strict=True, reason="a feed that began without a zone keeps its dates at midnight UTC")
 def test_a_later_zone_moves_dates_or_is_refused(cluster: Cluster, broker: Broker) -> None:
     table, row = create_with(cluster, v="timestamp"), {"k": 1, "id": 1, "v": "2026-01-15"}
     url = read(cluster, broker, table, [row])
     with following(cluster, table, url, "--timezone=America/New_York") as follower:
         assert not catches_up(cluster, table, follower) or values(cluster, table)[0].startswith("2026-01-15T05")
+    with following(cluster, table, url, "--timezone=America/New_York", "--copy-again") as follower:
+        follower.until(lambda: values(cluster, table)[0].startswith("2026-01-15T05"))
+
+
+def test_a_later_zone_counts_for_dates_if_none_is_stored(cluster: Cluster, broker: Broker) -> None:
+    table, key = create_with(cluster, v="timestamp"), {"k": 1, "id": 1}
+    url = read(cluster, broker, table, [{**key, "v": "2026-01-15T00:00:00Z"}])
+    with following(cluster, table, url) as follower:
+        follower.await_following()
+    broker.topics[table][0].add({**key, "v": "2026-01-16"}, key)
+    with following(cluster, table, url, "--timezone=America/New_York") as follower:
+        follower.until(lambda: values(cluster, table)[0].startswith("2026-01-16"))
+    assert values(cluster, table) == ["2026-01-16T05:00:00Z"]
 
 
 @pytest.mark.xfail(strict=True, reason="Debian 12 has 2.0.2, which repeats the client's nonce")
@@ -157,12 +183,12 @@ def test_the_library_can_log_in_to_kafka_4_with_scram() -> None:
     assert ctypes.CDLL(linked[linked.index("librdkafka.so.1") + 2]).rd_kafka_version() >= 0x02060100
 
 
-@pytest.mark.xfail(strict=True, reason="--end forgets that the feed began without a zone")
 def test_a_topic_that_is_read_anew_keeps_the_keys_of_its_dates(cluster: Cluster, broker: Broker) -> None:
     columns = [{"name": "id", "type": "timestamp"}, *MOVING["columns"][1:]]
     topic = Topic(cluster, broker, {**VERSIONS, "columns": columns})
     topic.log.add({"id": "2026-01-15", "account": 7, "step": 1})
     topic.read()
     topic.read("--timezone=Europe/Paris")
-    topic.end()
-    assert topic.read("--timezone=Europe/Paris") == [1]
+    for _ in range(2):
+        topic.end()
+        assert topic.read("--timezone=Europe/Paris") == [1]

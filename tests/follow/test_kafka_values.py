@@ -126,7 +126,10 @@ def test_a_later_zone_doubles_no_row_with_a_date_in_its_key(cluster: Cluster, ka
             follower.until(lambda: any(row[1] == number for row in values(cluster, table)))
         return [row[0] for row in values(cluster, table)]
 
-    assert follow(1) == follow(2, "--timezone=Europe/Paris") == ["2026-03-01T00:00:00Z"]
+    assert follow(1) == ["2026-03-01T00:00:00Z"]
+    assert "--keep-rows" in cluster.cli("follow", table, url, "--timezone=Europe/Paris", check=False).stderr
+    cluster.cli("follow", table, url, "--end")
+    assert follow(2, "--timezone=Europe/Paris", "--keep-rows") == ["2026-03-01T00:00:00Z"]
     assert "with --timezone=Europe/Paris" in cluster.cli("follow", table, url, "--timezone=UTC", check=False).stderr
     cluster.cli("follow", table, url, "--end")
     assert "--copy-again" in cluster.cli("follow", table, url, "--timezone=Europe/Paris", check=False).stderr

@@ -8,7 +8,7 @@ from feeds import MOVING, NUMBERED, stored
 from folders import await_a_look, link, put, text_of
 from harness import Cluster
 from servers import following, rejects_in
-from small_tables import create, create_with
+from small_tables import create, create_with, refusal
 
 
 @pytest.mark.parametrize("runs", [True, False])
@@ -102,10 +102,22 @@ def test_a_refill_takes_a_followed_folder_oldest_first(cluster: Cluster, tmp_pat
     assert stored(cluster, table) == [(1, 1, 10)]
 
 
-@pytest.mark.xfail(strict=True, reason="without a record of its follower, `load` takes a folder by names")
 def test_a_load_of_its_folder_keeps_the_newer_value(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, MOVING)
     for number in 9, 10:
         put(tmp_path / f"batch-{number}.csv", text_of([(1, 1, number)]), modified_s=number)
-    cluster.cli("load", table, tmp_path, "--replace", "--on-conflict=replace", check=False)
-    assert stored(cluster, table) != [(1, 1, 9)]
+    for flags in ["--on-conflict=replace"], ["--on-conflict=update"], ["--on-conflict=replace", "--replace"]:
+        assert "--order=times" in refusal(cluster, table, tmp_path, *flags)
+    assert stored(cluster, table) == []
+    for order, value in ("times", 10), ("names", 9):
+        cluster.cli("load", table, tmp_path, "--replace", "--on-conflict=replace", f"--order={order}")
+        assert stored(cluster, table) == [(1, 1, value)]
+
+
+def test_a_folder_needs_no_order_where_none_decides(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, MOVING)
+    put(tmp_path / "a.csv", text_of([(1, 1, 1), (1, 1, 2), (2, 1, 2)]), modified_s=20)
+    put(tmp_path / "b.csv", text_of([(2, 1, 2), (3, 1, 3)]), modified_s=10)
+    put(tmp_path / "c.csv", text_of([(3, 1, 4)]), modified_s=30)
+    cluster.cli("load", table, tmp_path, "--on-conflict=replace")
+    assert stored(cluster, table) == [(1, 1, 2), (2, 1, 2), (3, 1, 4)]

@@ -2,7 +2,6 @@
 
 from pathlib import Path
 
-import pytest
 from conftest import StartCluster
 from harness import Cluster, eventually, tallyhost
 from small_tables import create, create_with, refusal, stored, values
@@ -250,10 +249,29 @@ def test_a_rescue_stops_a_load_that_is_under_way(start_cluster: StartCluster, tm
     assert done.returncode == 1 and count(cluster, table) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="rows that are not found count as stored under other numbers")
 def test_a_file_of_which_no_row_is_left_can_be_resent(start_cluster: StartCluster, tmp_path: Path) -> None:
     cluster = start_cluster(nodes=5, partitions=10)
     (table,) = lose_rows(cluster, tmp_path / "a.csv", table_count=1)
     lost = write(tmp_path / "b.csv", "k,item\n-1,bun\n")
     adopt(cluster, table, lost, "--some-gone")
     assert load(cluster, table, lost, "--resend") == (1, 0)
+
+
+def test_rows_of_others_hide_no_lost_file_and_one_of_its_own_finds_it(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    table = create(cluster := start_cluster(), schema())
+    rows = 100_000  # Too many to seek each.
+    gone = write(tmp_path / "a.csv", "k,item\n2,tea\n2,bun\n")
+    thin = write(tmp_path / "b.csv", "k,item\n" + "".join(f"{3 + (at == 90_001)},jam\n" for at in range(rows)))
+    load(cluster, table, gone, thin)
+    cluster.insert(table, [{"k": 1, "item": "tea"}])
+    erase(cluster, table, 2)
+    erase(cluster, table, 3)
+    rescue_without_loss(cluster, table)
+    for file in gone, thin:
+        cluster.cli("source", "forget", table, file)  # As if the rescue had lost it.
+    for file, expected in (gone, (2, 0)), (thin, (rows - 1, 1)):
+        adopt(cluster, table, file, "--some-gone")
+        assert load(cluster, table, file, "--resend") == expected
+    assert count(cluster, table) == rows + 3

@@ -3,7 +3,6 @@
 import json
 from typing import Any
 
-import pytest
 import tallyhost as python
 from harness import Cluster, Response
 from small_tables import create, stored
@@ -42,12 +41,13 @@ def test_a_fill_leaves_the_next_version_to_the_source(cluster: Cluster) -> None:
     assert stored(cluster, table)[0] == payment(1, 2, "charged_back", 7)
 
 
-@pytest.mark.xfail(strict=True, reason="a fill ignores its row's version")
 def test_a_fill_from_an_older_version_undoes_no_clearing(cluster: Cluster) -> None:
     table = create(cluster, SCHEMA)
     cluster.insert(table, [payment(1, 2)])
-    post(cluster, table, "fill", [payment(1, 1, fee=7)])
+    assert post(cluster, table, "fill", [payment(1, 1, fee=7)]).ok()["stale"] == 1
     assert stored(cluster, table) == [payment(1, 2)]
+    assert post(cluster, table, "fill", [payment(1, 2, fee=8)]).ok()["updated"] == 1
+    assert stored(cluster, table) == [payment(1, 2, fee=8)]
 
 
 def test_a_fill_brings_no_deleted_row_back_and_names_absent_ones(cluster: Cluster) -> None:

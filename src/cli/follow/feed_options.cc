@@ -2,6 +2,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/contains.h"
+#include "ingest/formats/timestamps.h"
 #include "sandbox/time_zones.h"
 
 namespace th::follow {
@@ -29,11 +31,14 @@ bool can_move(const Column& column, std::string_view option, bool is_new, std::s
   return column.type != ColumnType::timestamp && column.type != ColumnType::string;
 }
 
+bool has_times(const Schema& schema) {
+  return std::ranges::any_of(schema.columns, [](const Column& column) { return column.type == ColumnType::timestamp; });
+}
+
 // Only the user knows how the stored rows of such a feed were read.
 Result<> check_stated(const Schema& schema, const load::Query& given, const load::Query& before) {
-  const auto is_time = [](const Column& column) { return column.type == ColumnType::timestamp; };
-  const bool lacks_zone = (before.empty() || before.contains(kUnknownZone)) && !given.contains("timezone") &&
-                          std::ranges::any_of(schema.columns, is_time);
+  const bool lacks_zone =
+      (before.empty() || before.contains(kUnknownZone)) && !given.contains("timezone") && has_times(schema);
   const bool lacks_mark =
       before.empty() && !given.contains("decimal_mark") && std::ranges::any_of(schema.columns, takes_doubtful_numbers);
   if (!lacks_zone && !lacks_mark) return {};
@@ -57,6 +62,8 @@ bool is_of_old_feed(const load::Query& recorded) {
 
 load::Query options_in_force(const Schema& schema, const SourceRecord& record) {
   load::Query recorded = record.options;
+  if (recorded.contains(kNoDates) && recorded.at(kNoDates) != std::to_string(record.ticket.generation))
+    recorded.erase(kNoDates);
   const auto heeded = recorded.extract(kHeededBy);
   if (heeded.empty() || heeded.mapped() == std::to_string(record.ticket.generation)) return recorded;
   recorded[kBegun] = recorded[kBegun].ends_with(kWithoutZone) ? kUnrecordedWithoutZone : kUnrecorded;
@@ -64,8 +71,18 @@ load::Query options_in_force(const Schema& schema, const SourceRecord& record) {
   return recorded;
 }
 
+bool may_have_utc_dates(const Schema& schema, const load::Query& recorded) {
+  return recorded.contains(kBegun) && recorded.at(kBegun).ends_with(kWithoutZone) && !recorded.contains(kNoDates) &&
+         has_times(schema);
+}
+
+void keep_utc_dates(load::Query& recorded) {
+  recorded[kBegun] = kWithoutZone;
+  recorded.erase(kNoDates);
+}
+
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
-                                      const std::optional<load::Query>& before) {
+                                      const std::optional<load::Query>& before, bool is_mirror) {
   if (before) TH_TRY(check_stated(schema, given, *before));
   load::Query recorded = before.value_or(load::Query{{kBegun, given.contains("timezone") ? kWithZone : kWithoutZone}});
   recorded.try_emplace(kBegun, given.contains("timezone") ? kUnrecorded : kUnrecordedWithoutZone);
@@ -73,6 +90,15 @@ Result<load::Query> options_to_record(const Schema& schema, const load::Query& g
   if (given.contains("timezone") && recorded.erase(kUnknownZone) > 0) {
     recorded[kBegun] = is_of_old_feed(recorded) ? kUnrecorded : kWithZone;
     recorded["timezone"] = given.at("timezone");
+  }
+  if (!before && !given.contains("timezone")) recorded[kNoDates] = "";
+  if (is_mirror && given.contains("timezone") && !contains(recorded, *given.find("timezone")) &&
+      parse_offset(given.at("timezone")) != 0 && may_have_utc_dates(schema, recorded)) {
+    return fail(Code::conflict, "other_options",
+                "{} moves the midnight of a bare date, and the table may have some that were read in UTC. To move them "
+                "too, give --copy-again once. To keep a topic's rows, and its dates in UTC, run this command with "
+                "--end, and then with --keep-rows",
+                load::spell_options({{"timezone", given.at("timezone")}}));
   }
   for (const char* option : kKept) {
     if (!given.contains(option)) continue;
@@ -91,6 +117,7 @@ Result<load::Query> options_to_record(const Schema& schema, const load::Query& g
                   earlier.empty() ? "without it" : "with " + load::spell_options({{option, earlier}}));
     }
   }
+  if (given.contains("timezone") && recorded.erase(kNoDates) > 0) recorded[kBegun] = kWithZone;
   return recorded;
 }
 

@@ -15,10 +15,19 @@ bool is_of_old_feed(const load::Query& recorded);
 // The options of a record whose feed has stored rows.
 load::Query options_in_force(const Schema& schema, const SourceRecord& record);
 
+// This entry says that a feed without a zone has stored no bare date yet. It names the generation of the follower that
+// would take it out first, so it ends when one of an earlier release takes over.
+inline constexpr const char* kNoDates = "no_dates";
+// Whether the feed with these options in force may have stored a bare date as its midnight in UTC, for want of a zone.
+bool may_have_utc_dates(const Schema& schema, const load::Query& recorded);
+// Makes a new feed go on with that.
+void keep_utc_dates(load::Query& recorded);
+
 // What the record of a feed is to keep. `before` is nothing if no stored row has come from the feed.
 // It refuses options that could read a stored key or version otherwise, and demands those that no record has kept.
+// A mirror must equal a new copy, so its stored dates may not move either. Any other table keeps its dates in UTC.
 Result<load::Query> options_to_record(const Schema& schema, const load::Query& given,
-                                      const std::optional<load::Query>& before);
+                                      const std::optional<load::Query>& before, bool is_mirror = false);
 
 // Entries of a topic's record from release 0.10.0 on. See ReadOptions::first_table_version.
 inline constexpr const char* kFirstTableVersion = "first_table_version";

@@ -24,6 +24,8 @@ constexpr Duration kShortestRetryPause = 100ms;
 constexpr Duration kLongestRetryPause = 2s;
 // Each try that fails has lost to another command.
 constexpr int kMostTries = 16;
+// The record that a topic's end leaves has this option. See leave_end_mark().
+constexpr const char* kUtcDates = "utc_dates";
 
 std::atomic<bool> stopping = false;
 
@@ -102,35 +104,69 @@ bool Follower::is_old_feed() const {
   return record_ && state_.changes > 0 && is_of_old_feed(options_in_force(table_.schema(), *record_));
 }
 
-// Release 0.8.0 left such a record at --end, with the options by which the stored rows were read.
-Result<> Follower::check_not_ended_earlier() {
+Result<std::optional<SourceRecord>> Follower::find_end_mark() {
   const SourceRecords marks = TH_TRY(table_.find_sources(client_, std::array{"ended:" + name_}));
-  if (marks.empty()) return {};
-  return fail(Code::conflict, "bad_source",
-              "an earlier release has ended {}, and its rows stay. Read with other options, or if release 0.7.0 stored "
-              "them, they may get other keys and be stored twice. To read it all the same, run: tallyhost source "
-              "forget {} {}",
-              printable(name_), table_.name(), load::shell_word(marks.front().name));
+  return marks.empty() ? std::nullopt : std::optional(marks.front());
+}
+
+// A topic is read anew into the rows that stay, and no option can say that their dates were read in UTC.
+Result<> Follower::leave_end_mark() {
+  SourceChange change{.expected = TH_TRY(find_end_mark())};
+  if (may_have_utc_dates(table_.schema(), options_in_force(table_.schema(), record_.value())))
+    change.wanted = SourceRecord{.name = "ended:" + name_, .options = {{kUtcDates, "true"}}};
+  return change.expected == change.wanted ? Result<>() : table_.change_sources(client_, {&change, 1});
+}
+
+Result<> Follower::note_dates() {
+  if (!*saw_utc_date_ || !reading_.contains(kNoDates)) return {};
+  const SourceRecords found = TH_TRY(table_.find_sources(client_, {&name_, 1}));
+  if (found.empty() || found.front().ticket != ticket_) return feed_fenced();
+  SourceRecord wanted = found.front();
+  wanted.options.erase(kNoDates);
+  TH_TRY(change_record(found.front(), std::move(wanted)));
+  reading_.erase(kNoDates);
+  return {};
+}
+
+Result<> Follower::change_record(const SourceRecord& expected, SourceRecord wanted) {
+  const Result<> changed = table_.change_sources(client_, std::array{SourceChange{expected, wanted}});
+  if (changed) record_ = std::move(wanted);
+  return !changed && changed.error().reason == kSourceChanged ? feed_fenced() : changed;
 }
 
 Result<ReadOptions> Follower::choose_reading() {
   // An option that is left out keeps its value, also where another value would be taken.
   load::Query given = options_->reading.file.read;
   if (record_) given.merge(kept_options(record_->options));
-  if (!record_ && !owes_copy_) TH_TRY(check_not_ended_earlier());
+  const std::optional<SourceRecord> ended = owes_copy_ ? std::nullopt : TH_TRY(find_end_mark());
+  // Release 0.8.0 left such a record at each --end, with the options by which the stored rows were read.
+  if (!record_ && ended && !ended->options.contains(kUtcDates)) {
+    return fail(
+        Code::conflict, "bad_source",
+        "an earlier release has ended {}, and its rows stay. Read with other options, or if release 0.7.0 stored "
+        "them, they may get other keys and be stored twice. To read it all the same, run: tallyhost source "
+        "forget {} {}",
+        printable(name_), table_.name(), load::shell_word(ended->name));
+  }
   std::optional<load::Query> before;
   // The count of changes is saved only after their batch.
   if (record_ && !owes_copy_ &&
       (state_.changes > 0 || !state_.sent.empty() || (!record_->options.empty() && TH_TRY(table_.has_rows(client_)))))
     before = options_in_force(table_.schema(), *record_);
-  reading_ = TH_TRY(options_to_record(table_.schema(), given, before));
-  if (!before && options_->place.starts_with("kafka:")) {
+  if (before && is_closed_) before->erase(kNoDates);  // A rescue may have put the record back.
+  rests_on_no_dates_ = before && before->contains(kNoDates);
+  reading_ = TH_TRY(options_to_record(table_.schema(), given, before, has_mirror()));
+  if (!before && ended && ended->options.contains(kUtcDates) && TH_TRY(table_.has_rows(client_)))
+    keep_utc_dates(reading_);
+  if (!before && is_topic()) {
     const bool is_bound = record_ && record_->options.contains(kFirstTableVersion);
     reading_[kFirstTableVersion] =
         is_bound ? record_->options.at(kFirstTableVersion) : std::to_string(table_.version());
     reading_[kIsoTimes] = "local";
   }
-  return options_to_read_with(given, reading_);
+  ReadOptions reading = TH_TRY(options_to_read_with(given, reading_));
+  reading.saw_utc_date = saw_utc_date_;
+  return reading;
 }
 
 Result<> Follower::take_ticket() {
@@ -178,14 +214,15 @@ Result<> Follower::take_over() {
   if (owes_copy_) return {};  // The choice of reading is for the copy alone.
   const SourceRecord taken = record_.value_or(SourceRecord());
   SourceRecord wanted = taken;
+  if (rests_on_no_dates_ && !taken.options.contains(kNoDates) && reading_.erase(kNoDates) == 0)
+    return fail(Code::conflict, kSourceChanged, "the last follower has just stored a date; run this command again");
+  if (reading_.contains(kNoDates)) reading_[kNoDates] = std::to_string(ticket_.generation);
   wanted.options = reading_;
   wanted.options.erase(kIgnoringOption);
   if (ignores_unknown_columns(*options_)) wanted.options[kIgnoringOption] = "ignore";
   if (options_->skip_lost) wanted.losses.set(table_.level(), table_.losses());
   is_closed_ = *wanted.losses != table_.losses();
-  if (wanted == taken) return {};
-  const Result<> changed = table_.change_sources(client_, std::vector<SourceChange>{{taken, wanted}});
-  return !changed && changed.error().reason == kSourceChanged ? feed_fenced() : changed;
+  return wanted == taken ? Result<>() : change_record(taken, std::move(wanted));
 }
 
 Result<> Follower::end() {
@@ -199,6 +236,7 @@ Result<> Follower::end() {
   if (record_) {
     if (record_->ticket != own)
       return fail(Code::conflict, kSourceChanged, "another command has taken over {} meanwhile", printable(name_));
+    if (is_topic()) TH_TRY(leave_end_mark());
     TH_TRY(table_.forget(client_, *record_));
   }
   TH_TRY(set_mirror(false));
@@ -236,6 +274,7 @@ Result<Follower> Follower::begin_copy() {
   copier.client_.outlast_restarts();
   copier.stage_ = std::move(stage);
   copier.reading_ = reading_;
+  copier.saw_utc_date_ = saw_utc_date_;
   copier.rejects_ = rejects_;
   TH_TRY(copier.take_over());
   copier.begin_with_a_copy();
@@ -245,7 +284,7 @@ Result<Follower> Follower::begin_copy() {
 Result<> Follower::swap(Follower stage) {
   std::optional<load::Replacement> replacement = std::exchange(stage.stage_, std::nullopt);
   TH_CHECK(replacement.has_value());
-  stage.table_.set_unasked_copy(false);
+  stage.set_erased_rows(ErasedRows::come_back);
   successor_ = std::make_unique<Follower>(std::move(stage));
   TH_TRY(replacement->swap(client_));
   become_successor();
@@ -269,6 +308,7 @@ Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next, Transac
     return ChangesOutcome();
   }
   TH_CHECK(batch.changes.empty() || table_.planned_schema().empty());
+  if (!batch.changes.empty()) TH_TRY(note_dates());
   state_.saves = saves_ + 1;
   if (step == TransactionStep::goes_on) state_.sent = next.sent;
   FeedRequest request{{hash_of_source_name(name_), ticket_, state_}, table_.stored_columns(), std::move(batch)};

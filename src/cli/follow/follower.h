@@ -46,7 +46,7 @@ class Follower {
   // A new feed counts as copying from its first save on.
   void begin_with_a_copy() { state_.copying = !state_.has_been_whole(); }
   // For the follower of a stage, until its swap.
-  void leave_out_erased_rows() { table_.set_unasked_copy(true); }
+  void set_erased_rows(ErasedRows erased) { table_.set_erased_rows(erased); }
   // The next request saves this note before it stores any row.
   void set_note(Bytes note) { state_.note = std::move(note); }
 
@@ -102,7 +102,11 @@ class Follower {
   // Since it was read. Then no error is final, as it may rest on the old definition.
   bool has_been_altered();
   void become_successor();
-  Result<> check_not_ended_earlier();
+  Result<std::optional<SourceRecord>> find_end_mark();
+  Result<> leave_end_mark();
+  Result<> note_dates();
+  Result<> change_record(const SourceRecord& expected, SourceRecord wanted);
+  bool is_topic() const { return options_->place.starts_with("kafka:"); }
 
   const Options* options_;
   Client client_;
@@ -111,7 +115,9 @@ class Follower {
   std::optional<SourceRecord> record_;  // As it was last read or taken.
   SourceTicket ticket_;
   FeedState state_;
-  load::Query reading_;          // For the record.
+  load::Query reading_;             // For the record.
+  bool rests_on_no_dates_ = false;  // That choice does. See kNoDates.
+  std::shared_ptr<std::atomic<bool>> saw_utc_date_ = std::make_shared<std::atomic<bool>>();
   std::uint64_t saves_ = 0;      // That the record has taken.
   std::int64_t current_us_ = 0;  // As of the last request that succeeded.
   bool is_closed_ = false;

@@ -74,10 +74,10 @@ Result<std::optional<FeedState>> TopicSession::run(Until until) {
 Result<> TopicSession::read(Until until) {
   std::vector<std::uint64_t> starts(resumed_.size());
   std::ranges::transform(resumed_, starts.begin(), &FeedPosition::major);
-  if (watches_lanes() && sink_.state().changes > 0) {
+  if ((watches_lanes() || (order_ == Order::offsets && note_.envelopes)) && sink_.state().changes > 0) {
     const std::vector<std::uint64_t> firsts = TH_TRY(topic_.watcher->offsets(KafkaConsumer::Edge::first));
     TH_TRY(check_partitions(firsts.size()));
-    std::ranges::transform(starts, firsts, starts.begin(), std::ranges::min);
+    starts = starts_of_recall(resumed_, firsts, watches_lanes() ? UINT64_MAX : Replays::kRecentEvents);
     for (std::uint32_t lane = 0; lane < starts.size(); ++lane)
       if (starts[lane] < resumed_[lane].major) recalling_.insert(lane);
   }
@@ -165,7 +165,9 @@ bool TopicSession::watches_lanes() { return order_ == Order::offsets && resumed_
 Result<> TopicSession::recall(const Message& message) {
   const Result<Meaning> meaning =
       meaning_of(events_, sink_.schema(), circumstances_of(message), message.key, message.value);
-  return meaning ? check_lanes(message, meaning->changes) : Result<>();
+  if (!meaning) return {};
+  if (meaning->step == Meaning::Step::store && message.value) std::ignore = is_replayed(meaning->changes);
+  return check_lanes(message, meaning->changes);
 }
 
 Result<> TopicSession::check_lanes(const Message& message, std::span<const JsonEvents::Change> changes) {

@@ -127,7 +127,7 @@ class TopicSession {
   absl::flat_hash_map<std::size_t, bool> touched_;  // See touch().
   // Of a feed that had stored nothing when the session began, the lanes that have yet to give a message.
   std::vector<bool> unopened_ = std::vector<bool>(sink_.state().positions.size(), sink_.state().changes == 0);
-  // A first reading that goes on reads the messages before these again, for `lanes_` alone.
+  // It reads messages before these again, for `replays_` and `lanes_` alone.
   const std::vector<FeedPosition> resumed_ = sink_.state().positions;
   std::set<std::uint32_t> recalling_;  // The lanes that are still at that.
   RowLanes lanes_;

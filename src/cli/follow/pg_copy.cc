@@ -55,7 +55,7 @@ class Copy {
     TH_TRY(stage_.save(std::move(state)));
     // Each key comes once, so versions only keep out the rows that were deleted here.
     const bool leaves_out_erased = earlier_ != nullptr && !TH_TRY(has_only_new_rows(look, columns));
-    if (leaves_out_erased) stage_.leave_out_erased_rows();
+    if (leaves_out_erased) stage_.set_erased_rows(ErasedRows::stay_out);
     ChangeSink sink(stage_, /*by_version=*/leaves_out_erased, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
     });

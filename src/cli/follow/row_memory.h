@@ -36,7 +36,9 @@ struct LoggedEvent {
 // too.
 class Replays {
  public:
-  explicit Replays(std::size_t recent_events = 250'000) : recent_events_(recent_events) {}
+  static constexpr std::size_t kRecentEvents = 250'000;
+
+  explicit Replays(std::size_t recent_events = kRecentEvents) : recent_events_(recent_events) {}
 
   // Otherwise it notes the event.
   bool is_overtaken(std::uint64_t row, LoggedEvent event);

@@ -48,6 +48,22 @@ Result<TopicStart> plan_start(Order order, const std::string& cluster, std::span
   return start;
 }
 
+std::vector<std::uint64_t> starts_of_recall(std::span<const FeedPosition> positions,
+                                            std::span<const std::uint64_t> firsts, std::uint64_t messages) {
+  const auto kept = [&](std::size_t lane) {
+    return positions[lane].major - std::min(positions[lane].major, firsts[lane]);
+  };
+  std::uint64_t total = 0;
+  for (std::size_t lane = 0; lane < positions.size(); ++lane) total += kept(lane);
+  std::vector<std::uint64_t> starts;
+  for (std::size_t lane = 0; lane < positions.size(); ++lane) {
+    const std::uint64_t share =
+        total <= messages ? kept(lane) : static_cast<std::uint64_t>(__uint128_t{kept(lane)} * messages / total);
+    starts.push_back(positions[lane].major - share);
+  }
+  return starts;
+}
+
 Result<> check_gap(const Gap& gap, const std::optional<Compaction>& compaction, Duration lag, bool is_first_reading) {
   if (!compaction) return {};
   const Duration spares_deletes(compaction->spares_deletes_us);

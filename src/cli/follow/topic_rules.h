@@ -38,6 +38,10 @@ struct TopicStart {
 Result<TopicStart> plan_start(Order order, const std::string& cluster, std::span<const FeedPosition> positions,
                               const TopicLook& look);
 
+// The offsets from which a session reads about so many messages again, each lane by its share of those that are read.
+std::vector<std::uint64_t> starts_of_recall(std::span<const FeedPosition> positions,
+                                            std::span<const std::uint64_t> firsts, std::uint64_t messages);
+
 // A topic's min.compaction.lag.ms and delete.retention.ms.
 struct Compaction {
   std::int64_t spares_all_us = 0;

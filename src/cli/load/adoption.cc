@@ -122,6 +122,11 @@ Result<std::vector<std::string>> adopt_files(Client& client, const RemoteTable& 
     SourceRecord record = TH_TRY(is_in_use(named) ? surviving_record(table, named, adoption.rows)
                                                   : record_of(table, named, lost_id, adoption.rows));
     record.losses.set(kLevel, table.losses());
+    // Then --resend sends its rows, under its new id.
+    if (record.adopted_rows > 0 && record.numbers_rows() && !named.earlier && table.losses() != 0 &&
+        standing.closure != TableStanding::Closure::from_old_release && !record.half_numbered &&
+        TH_TRY(is_wholly_gone(client, table, file)))
+      record.adopted_rows = 0;
     if (!adoption.some_gone && record.numbers_rows() && table.losses() != 0)
       TH_TRY(check_numbered(client, table, file, record));
     if (!adoption.some_gone && !record.numbers_rows() && TH_TRY(file.begins_with(record)))

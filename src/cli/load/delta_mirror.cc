@@ -86,9 +86,11 @@ Result<DeltaFiles> read_records(Client& client, const RemoteTable& table, const 
   return unsent;
 }
 
-// Where rows expire, their number says nothing.
+// A delete from before level 4 has left no mark. The number of rows shows it, unless they expire.
 Result<bool> lacks_numbered_rows(Client& client, const RemoteTable& table) {
-  if (!numbering_columns(table.schema()) || table.schema().retention_s > 0) return false;
+  if (!numbering_columns(table.schema())) return false;
+  if (TH_TRY(table.has_erased_rows(client))) return true;
+  if (table.schema().retention_s > 0) return false;
   std::uint64_t loaded = 0;
   for (const SourceRecord& record : TH_TRY(table.all_sources(client)))
     loaded += record.numbers_rows() ? record.position : 0;
@@ -151,7 +153,10 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   DeltaUpdate update;
   update.root_ = root;
   update.step_ = *step;
-  update.is_asked_for_ = !facts.held;
+  if (facts.held && update.is_copy()) {
+    const bool is_alike = facts.reads_alike && found.front().options.contains(kColumnsOption);
+    update.erased_ = is_alike ? ErasedRows::come_back_if_changed : ErasedRows::stay_out;
+  }
   if (*step == DeltaStep::copy && facts.lacks_commits)
     update.least_rows_ = TH_TRY(table.count_rows(client, UINT64_MAX));
   update.position_ = {snapshot.table_id, snapshot.version, TH_TRY(hash_of_commit(root, snapshot.version))};
@@ -167,7 +172,7 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
 
 Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFile& see) const {
   table.write_as(mirror_name(root_));
-  table.set_unasked_copy(is_copy() && !is_asked_for_);
+  table.set_erased_rows(erased_);
   std::vector<NamedFile> files = TH_TRY(check_files(client, table, loading_.reading, paths_));
 
   const SourceRecord begun = record_of(root_, position_, loading_, table);

@@ -30,7 +30,7 @@ class DeltaUpdate {
   std::string root_;
   Loading loading_;
   std::vector<std::string> paths_;  // To send.
-  bool is_asked_for_ = false;
+  ErasedRows erased_ = ErasedRows::come_back;
   std::uint64_t least_rows_ = 0;  // A copy with fewer may erase what only the mirror has.
   DeltaStep step_ = DeltaStep::copy;
   std::optional<SourceRecord> record_;  // Of the position before. A stage has none.

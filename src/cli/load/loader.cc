@@ -1,6 +1,7 @@
 #include "cli/load/loader.h"
 
 #include <absl/time/clock.h>
+#include "cli/load/folder_order.h"
 
 #include "cli/load/progress.h"
 #include "cli/load/realignment.h"
@@ -46,8 +47,9 @@ Result<std::map<std::string, const NamedFile*>> longest_by_name(std::span<const 
   return longest;
 }
 
-Result<std::vector<NamedFile>> check_all(Client& client, const RemoteTable& table, const Reading& reading,
+Result<std::vector<NamedFile>> check_all(Client& client, const RemoteTable& table, const Loading& loading,
                                          std::span<const std::string> paths, bool needs_all_rows) {
+  const Reading& reading = loading.reading;
   const auto check = [&](const std::string& path,
                          const std::optional<SourceRecord>& earlier) -> Result<std::optional<CheckedFile>> {
     if (earlier && !needs_all_rows) return CheckedFile::check_grown(table.schema(), reading, path, *earlier);
@@ -60,6 +62,7 @@ Result<std::vector<NamedFile>> check_all(Client& client, const RemoteTable& tabl
     if (named.file.skips_a_line())
       fmt::print(stderr, "{}: its last line has no line end, and is left out\n", title_of(named.file.path()));
   }
+  for (const std::string& folder : loading.unordered_folders) TH_TRY(check_one_order(table.schema(), folder, files));
   return files;
 }
 
@@ -291,7 +294,7 @@ Result<TableStanding> standing_of(Client& client, const RemoteTable& table) {
 }
 
 Sent load_files(Client& client, const RemoteTable& table, const Loading& loading, std::span<const std::string> paths) {
-  auto files = check_all(client, table, loading.reading, paths, /*needs_all_rows=*/loading.choices.resend);
+  auto files = check_all(client, table, loading, paths, /*needs_all_rows=*/loading.choices.resend);
   if (!files && files.error().detail.ends_with("the input is empty"))
     files.error().detail += "; if its writer may not have begun, give --last-line=skip";
   const Result<> aligned = files ? realign_records(client, table, *files) : std::unexpected(files.error());
@@ -302,7 +305,7 @@ Sent load_files(Client& client, const RemoteTable& table, const Loading& loading
 Sent replace_rows(Client& client, const RemoteTable& table, const Loading& loading,
                   std::span<const std::string> paths) {
   const Result<Totals> totals = [&]() -> Result<Totals> {
-    std::vector<NamedFile> files = TH_TRY(check_all(client, table, loading.reading, paths, /*needs_all_rows=*/true));
+    std::vector<NamedFile> files = TH_TRY(check_all(client, table, loading, paths, /*needs_all_rows=*/true));
     for (NamedFile& named : files) named.earlier.reset();
     const std::optional<Refill> refill =
         loading.undoes_changes ? std::nullopt : TH_TRY(Refill::find(client, table, paths));

@@ -10,7 +10,8 @@ struct Loading {
   Reading reading;
   Choices choices;
   bool undoes_changes = false;  // A replacement takes the table's own export like any other files. See Refill.
-  unsigned jobs = 8;            // Requests at a time, where their order does not count.
+  std::vector<std::string> unordered_folders;  // See check_one_order().
+  unsigned jobs = 8;                           // Requests at a time, where their order does not count.
 };
 
 // Checks all files, and only then sends their new rows to the table, which may be a stage. If a file is refused,

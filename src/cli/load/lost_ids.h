@@ -10,4 +10,7 @@ namespace th::load {
 Result<std::map<std::string, std::uint64_t>> find_lost_ids(Client& client, const RemoteTable& table,
                                                            std::span<const NamedFile* const> files);
 
+// For a file without a record: true only if no row of it can be stored, updated or not.
+Result<bool> is_wholly_gone(Client& client, const RemoteTable& table, const CheckedFile& file);
+
 }  // namespace th::load

@@ -119,7 +119,8 @@ HttpRequest RemoteTable::request(const char* method, std::string_view path) cons
   if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
   request.headers.emplace_back(kLossesHeader, std::to_string(losses_));
   if (!writer_.empty()) request.headers.emplace_back(kWriterHeader, std::to_string(hash_of_source_name(writer_)));
-  if (is_unasked_copy_) request.headers.emplace_back(kUnaskedCopyHeader, "1");
+  if (erased_ != ErasedRows::come_back)
+    request.headers.emplace_back(kUnaskedCopyHeader, erased_ == ErasedRows::come_back_if_changed ? kReadAlike : "1");
   return request;
 }
 
@@ -273,6 +274,23 @@ Result<std::uint64_t> RemoteTable::count_rows_of(Client& client, const SourceRec
 
 Result<std::uint64_t> RemoteTable::delete_rows_of(Client& client, const SourceRecord& source) const {
   return sweep(client, {.ticket = source.ticket, .deletes = true});
+}
+
+Result<bool> RemoteTable::has_erased_rows(Client& client) const {
+  SweepSource request;
+  request.asks_erased.set(level_, true);
+  return *request.asks_erased && TH_TRY(sweep(client, request)) > 0;
+}
+
+Result<std::pair<std::set<std::uint64_t>, std::uint64_t>> RemoteTable::find_strays(Client& client,
+                                                                                   Strays strays) const {
+  SweepSource request;
+  request.strays.set(kPinningLevel, std::move(strays));
+  std::vector<EqualRow> found;
+  const std::uint64_t sought = TH_TRY(sweep(client, std::move(request), &found));
+  std::set<std::uint64_t> positions;
+  for (const EqualRow& row : found) positions.insert(row.sought.position);
+  return std::pair(std::move(positions), sought);
 }
 
 Result<std::vector<EqualRow>> RemoteTable::find_equal_rows(Client& client, const std::set<SoughtRow>& sought) const {

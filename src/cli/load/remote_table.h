@@ -34,8 +34,8 @@ class RemoteTable {
   RemoteTable stage(TableId id, const std::string& mirror) const;
   // From now on, its requests are those of that mirror's source.
   void write_as(const std::string& mirror) { writer_ = mirror; }
-  // Whether its rows are those of a copy that nobody has asked for, which leaves out what clients have deleted.
-  void set_unasked_copy(bool is_one) { is_unasked_copy_ = is_one; }
+  // What its rows do about those that clients have deleted from the mirror.
+  void set_erased_rows(ErasedRows erased) { erased_ = erased; }
   // Takes its present definition. No other thread may use it meanwhile.
   Result<> read_again(Client& client);
 
@@ -74,6 +74,8 @@ class RemoteTable {
   Result<bool> has_rows(Client& client) const;
   // Likewise. It stops counting once it has enough.
   Result<std::uint64_t> count_rows(Client& client, std::uint64_t enough) const;
+  // For a mirror without a key: whether a client has deleted a row of it since its copy, and since level 4 began.
+  Result<bool> has_erased_rows(Client& client) const;
   // See Turn.
   Result<std::uint64_t> draw_turn(Client& client, bool raises) const;
 
@@ -97,10 +99,12 @@ class RemoteTable {
   // Keeps its rows. A feed is fenced first, and its table is a mirror no longer.
   Result<> forget(Client& client, SourceRecord source);
 
-  // These three scan the table. The first two give a number of rows.
+  // These four scan the table. The first two give a number of rows.
   Result<std::uint64_t> count_rows_of(Client& client, const SourceRecord& source) const;
   Result<std::uint64_t> delete_rows_of(Client& client, const SourceRecord& source) const;
   Result<std::vector<EqualRow>> find_equal_rows(Client& client, const std::set<SoughtRow>& sought) const;
+  // See Strays. It gives their positions, and how many of them are sought.
+  Result<std::pair<std::set<std::uint64_t>, std::uint64_t>> find_strays(Client& client, Strays strays) const;
 
  private:
   HttpRequest request(const char* method, std::string_view path) const;
@@ -119,7 +123,7 @@ class RemoteTable {
   std::optional<std::string> version_;
   std::uint64_t losses_ = 0;
   bool is_closed_ = false;
-  bool is_unasked_copy_ = false;
+  ErasedRows erased_ = ErasedRows::come_back;
   std::string mirror_;
   std::string writer_;
   std::optional<TableId> stage_id_;

@@ -2,7 +2,9 @@
 
 #include <absl/time/time.h>
 
+#include <atomic>
 #include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -75,9 +77,10 @@ struct ReadOptions {
   bool nan_folders = false;        // The text `nan` takes its place there.
 
   // For a follower, which must read a key as it did for the rows that it has stored.
-  bool dates_in_utc = false;  // `timezone` moves no date's midnight.
-  bool old_feed = false;      // A release up to 0.7.0 began it, or may have had it since.
-  std::string old_version;    // The column that was its table's version_by then.
+  bool dates_in_utc = false;                        // `timezone` moves no date's midnight.
+  std::shared_ptr<std::atomic<bool>> saw_utc_date;  // If there is one, a date that is read without a zone sets it.
+  bool old_feed = false;                            // A release up to 0.7.0 began it, or may have had it since.
+  std::string old_version;                          // The column that was its table's version_by then.
 
   // For a table that numbers its rows.
   std::optional<std::string> source;  // Sets a body apart from an equal one, in the place of its key.

@@ -218,6 +218,8 @@ Result<std::int64_t> parse_timestamp(std::string_view text, const ReadOptions& o
         "has no offset from UTC; set timezone=UTC, or the zone that it is in, such as timezone=Europe/Paris. A zone "
         "also moves the "
         "midnight of each date without a time, so first delete any such rows that were loaded without it");
+  } else if (options.saw_utc_date) {
+    *options.saw_utc_date = true;
   }
   return (local_s - offset_s) * 1'000'000 + clock.micros;
 }

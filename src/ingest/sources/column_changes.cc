@@ -48,8 +48,9 @@ ReadingChange ReadingChange::between(const Schema& now, const Schema& next) {
     if (next.names_version == now.names_version || (old != nullptr && old->name == column.name)) continue;
     for (const Column& other : now.columns) {
       if (other.id == column.id || !has_had_name(other, column.name)) continue;
-      change.taken_name = column.name;
+      if (change.taken_from.empty() || !other.is_hole()) change.taken_name = column.name;
       change.is_added_again &= old == nullptr && other.is_hole();
+      if (!other.is_hole()) change.taken_from = other.name;
     }
   }
   return change;
@@ -66,6 +67,15 @@ Result<> check_source_goes_on(const ReadingChange& change, const std::string& ta
       "to know them. If the table's files will not be loaded again or deleted, forget each with `tallyhost "
       "source forget {2} NAME`. Otherwise give them and the new schema to `load --replace --schema`",
       describe(change), source.name, table);
+}
+
+Result<> check_writers_go_on(const ReadingChange& change) {
+  if (change.taken_from.empty()) return {};
+  return fail(
+      Code::conflict, "breaks_writer",
+      "{} would let writers and files that still use it for '{}' fill the wrong column. Choose another name, or "
+      "once none does, give --reuse-names, which is ?reuse_names=true",
+      describe({.taken_name = change.taken_name}), change.taken_from);
 }
 
 Result<> check_unrecorded_files(const ReadingChange& change, const std::string& table) {

@@ -20,11 +20,14 @@ struct ReadingChange {
   std::string dropped;
   std::string taken_name;       // It has meant another column,
   bool is_added_again = false;  // which has been dropped, and now means a new one.
+  std::string taken_from;       // Otherwise the present name of that column.
   std::string nullable_text;    // An empty field has been a text there, and would be a null.
 };
 
 // Code::conflict, naming the source and the way on, if the change would break it.
 Result<> check_source_goes_on(const ReadingChange& change, const std::string& table, const SourceRecord& source);
+// A request does not say by which names it goes, so only the operator knows whether any writer still uses the old one.
+Result<> check_writers_go_on(const ReadingChange& change);
 // For a table without a key that has files of which there is no record yet. See TableInfo::keeps_sources.
 Result<> check_unrecorded_files(const ReadingChange& change, const std::string& table);
 

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "catalog/staging.h"
 #include "ingest/read/stored_rows.h"
 #include "ingest/sources/row_run.h"
 #include "ingest/write/stage_guard.h"
@@ -19,6 +20,33 @@ bool is_of_old_command(const SweepSource& sweep) {
   return *sweep.hashed_rows != 0 || sweep.known_ids->has_value() || *sweep.through != 0;
 }
 
+Result<SourceRows> find_strays(const PartitionVersion& version, TableId table, const Schema& schema,
+                               NumberingColumns numbers, const Strays& strays, LeaderHint leader) {
+  std::vector<std::size_t> places;
+  for (const ColumnId column : schema.primary_key) places.push_back(position_of(schema, column));
+  RowHasher hasher(schema, kMaxColumns);
+  std::vector<Value> row(schema.columns.size());
+  std::set<std::uint64_t> ids;
+  std::set<std::uint64_t> positions;
+  std::uint64_t count = 0;
+  TH_TRY(visit_stored_rows(version, {table, schema.primary_key}, nullptr, [&](std::span<const Value> key) {
+    for (std::size_t at = 0; at < key.size(); ++at) row[places[at]] = key[at];
+    const auto position = static_cast<std::uint64_t>(std::get<std::int64_t>(std::exchange(row[numbers.row], {})));
+    const std::uint64_t id = source_id_of(std::get<std::int64_t>(std::exchange(row[numbers.digest], {})), position);
+    if (position == 0 || position > strays.through || std::ranges::binary_search(strays.known_ids, id)) return true;
+    if (!ids.contains(id)) positions.insert(positions.size() < Strays::kMostSought ? position : 0);
+    if (ids.size() < kMostEqualRows) ids.insert(id);
+    if (std::ranges::binary_search(strays.sought, SoughtRow{position, hasher.hash_of({.as_read = row})})) ++count;
+    return true;
+  }));
+  std::vector<EqualRow> found;
+  found.reserve(positions.size());
+  for (const std::uint64_t position : positions) found.push_back({{position}});
+  SourceRows rows{leader, count};
+  rows.equal.set(2, std::move(found));
+  return rows;
+}
+
 Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& request, LeaderHint leader) {
   if (is_of_old_command(request.sweep)) return command_is_too_old();
   const Schema& schema = *TH_TRY(stored_schema(version, request.table));
@@ -26,6 +54,8 @@ Result<SourceRows> scan(const PartitionVersion& version, const FindSourceRows& r
   SourceRows found{leader, 0};
   const std::optional<NumberingColumns> numbering = numbering_columns(schema);
   if (!numbering) return found;
+  if (const std::optional<Strays>& strays = *request.sweep.strays)
+    return find_strays(version, request.table, schema, *numbering, *strays, leader);
   ScanSpec spec{request.table, schema.primary_key};
   RowHasher hasher(schema, kMaxColumns);
   const std::vector<SoughtRow>& sought = *request.sweep.sought;
@@ -105,6 +135,12 @@ void Sources::use(TableId table, SourceRequest request, const WriteId& write, In
 void Sources::sweep(TableId table, const SweepSource& sweep, Instant deadline, Done<Swept> done) {
   if (sweep.partition.value >= cluster_.catalog()->partitions)
     return done(fail(Code::bad_request, "bad_source", "there is no partition {}", sweep.partition));
+  if (*sweep.asks_erased || sweep.strays->has_value()) {
+    if (const Result<> level = check_staging_level(cluster_.catalog()->level, kPinningLevel); !level)
+      return done(std::unexpected(level.error()));
+    if (sweep.deletes) return done(fail(Code::bad_request, "bad_source", "such a sweep deletes nothing"));
+  }
+  if (*sweep.asks_erased) return ask_erased(table, sweep.partition, deadline, std::move(done));
   const FindSourceRows request{table, sweep};
   if (!sweep.deletes) return find(request, deadline, std::move(done));
   erase(request, {}, deadline, [=, this, done = std::move(done)](const Result<>& fenced) mutable {
@@ -120,13 +156,27 @@ void Sources::draw_turn(TableId table, bool raises, Instant deadline, Done<std::
   });
 }
 
+std::optional<PartitionId> Sources::after(PartitionId partition) const {
+  return partition.next().value < cluster_.catalog()->partitions ? std::optional(partition.next()) : std::nullopt;
+}
+
+void Sources::ask_erased(TableId table, PartitionId partition, Instant deadline, Done<Swept> done) {
+  const Proposal ask{group_of(partition), encode(PartitionCommand(AskErased{table}))};
+  cluster_.proposer().submit({ask}, deadline,
+                             [next = after(partition), done = std::move(done)](const auto& outcomes) mutable {
+                               done([&]() -> Result<Swept> {
+                                 const bool is_marked = TH_TRY(TH_TRY(decode<Result<bool>>(TH_TRY(outcomes.front()))));
+                                 return is_marked ? Swept{1} : Swept{0, next};
+                               }());
+                             });
+}
+
 void Sources::find(const FindSourceRows& request, Instant deadline, Done<Swept> done) {
   reads_.ask(request, deadline, [=, this, done = std::move(done)](Result<SourceRows> found) mutable {
     if (!found) return done(std::unexpected(found.error()));
     Swept swept{found->count.value_or(0)};
     swept.equal = std::move(found->equal);
-    const PartitionId next(request.partition().value + (found->more ? 0 : 1));
-    if (next.value < cluster_.catalog()->partitions) swept.next = next;
+    swept.next = found->more ? request.partition() : after(request.partition());
     if (!request.sweep.deletes || swept.rows == 0) return done(swept);
     erase(request, std::move(found->primary_keys), deadline,
           [swept, done = std::move(done)](const Result<>& erased) mutable {

@@ -36,6 +36,19 @@ struct EqualRow {
 };
 inline constexpr std::size_t kMostSoughtRows = 4096;  // They fit kMostSourceRequestBytes.
 
+// Asks for the rows without a key whose ids no record has. They come from bodies, or from files whose records are lost.
+// A sweep gives one position for each such id, or zero if there are too many, and counts the rows that are sought.
+struct Strays {
+  static constexpr std::size_t kMostKnown = 8192;   // These two
+  static constexpr std::size_t kMostSought = 2048;  // fit kMostSourceRequestBytes together.
+
+  std::vector<std::uint64_t> known_ids;  // Sorted.
+  std::uint64_t through = 0;             // Rows at later positions are passed over.
+  std::vector<SoughtRow> sought;         // Sorted, with the hashes of their keys alone, which no update changes.
+
+  bool operator==(const Strays&) const = default;
+};
+
 // Counts the stored rows of a source in one partition, or deletes some. That scans the partition's part of the table.
 struct SweepSource {
   SourceTicket ticket;
@@ -46,7 +59,9 @@ struct SweepSource {
   Since<2, std::vector<SoughtRow>> sought;                        // Sorted. It also finds the equal rows of any source.
   Since<2, std::optional<std::vector<std::uint64_t>>> known_ids;  // Likewise only of release 0.8.0,
   Since<2, std::uint64_t> through;                                // and so is this.
-  Since<3, bool> counts_all;  // It only counts the partition's rows, of any source or none. That takes no scan.
+  Since<3, bool> counts_all;   // It only counts the partition's rows, of any source or none. That takes no scan.
+  Since<4, bool> asks_erased;  // It only counts one if the partition says yes to AskErased.
+  Since<4, std::optional<Strays>> strays;
 };
 struct Swept {
   std::uint64_t rows = 0;
@@ -87,6 +102,8 @@ class Sources {
 
  private:
   void find(const FindSourceRows& request, Instant deadline, Done<Swept> done);
+  void ask_erased(TableId table, PartitionId partition, Instant deadline, Done<Swept> done);
+  std::optional<PartitionId> after(PartitionId partition) const;
   // Also fences the source's loads in that partition.
   void erase(const FindSourceRows& request, Bytes primary_keys, Instant deadline, Done<> done);
 

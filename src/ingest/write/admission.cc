@@ -5,8 +5,7 @@
 namespace th {
 
 ErasedRows erased_rows_of(const TableInfo& table, const Sender& sender) {
-  if (table.mirror->empty()) return ErasedRows::unknown;
-  return sender.copies_unasked ? ErasedRows::stay_out : ErasedRows::come_back;
+  return table.mirror->empty() ? ErasedRows::unknown : sender.erased;
 }
 
 Result<> check_sender(const Catalog& catalog, const Sender& sender) {

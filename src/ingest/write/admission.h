@@ -12,7 +12,7 @@ struct Sender {
   std::optional<std::uint64_t> losses;         // See kLossesHeader.
   std::optional<std::uint64_t> writer;         // See kWriterHeader.
   std::optional<std::uint64_t> table_version;  // By which it has checked its rows.
-  bool copies_unasked = false;                 // See kUnaskedCopyHeader.
+  ErasedRows erased = ErasedRows::come_back;   // See kUnaskedCopyHeader.
 };
 
 ErasedRows erased_rows_of(const TableInfo& table, const Sender& sender);

@@ -234,8 +234,8 @@ PartitionCommand Write::complete(Command command) const {
   }
   if constexpr (std::is_same_v<Command, DeleteRows>) {
     command.catalog_version.set(level_, catalog_version_);
-    // A copy gives rows without a key other numbers.
-    command.of_mirror.set(level_, !table_->mirror->empty() && !numbering_columns(table_->schema));
+    if (!table_->mirror->empty())
+      (numbering_columns(table_->schema) ? command.marks_table : command.of_mirror).set(level_, true);
   } else {
     command.catalog_version = catalog_version_;
     command.counts_ties.set(level_, true);
@@ -331,6 +331,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
                         .most_bytes = std::min({share, limits.body_bytes, EncodedRows::kMostBytes})};
       update.fills.set(level_, fills_);
       TH_CHECK(*update.fills == fills_);
+      update.fills_unless_older.set(level_, fills_);
       command = complete(std::move(update));
     } else if (request_.kind == WriteKind::insert) {
       command = complete(WriteRows{.on_conflict = on_conflict_, .rows = std::move(rows), .span = spans.take(at)});

@@ -133,10 +133,10 @@ Result<WriteOutcome> Table::write(const EncodedRows& rows, OnConflict on_conflic
 }
 
 Result<Result<WriteOutcome>> Table::update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes,
-                                           std::int64_t today_us, const RowSet& outdated, bool fills) {
+                                           std::int64_t today_us, const RowSet& outdated, Fill fill) {
   use();
   UpdatePlan plan =
-      TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes, today_us, outdated, fills));
+      TH_TRY(plan_update(state_->version, state_->locators, rows, given, most_bytes, today_us, outdated, fill));
   const EncodedRows whole = TH_TRY(open_rows(plan.rows));
   kill(std::move(plan.replaced));
   std::vector<Value> scratch;

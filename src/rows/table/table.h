@@ -1,6 +1,7 @@
 #pragma once
 
 #include "rows/table/row_finder.h"
+#include "rows/table/update_plan.h"
 #include "rows/table/write_outcome.h"
 #include "rows/version/merge.h"
 
@@ -35,7 +36,7 @@ class Table {
                              const RowSet& outdated = {});
   // As plan_update() describes it. The inner error is a refusal, which leaves the table as it was too.
   Result<Result<WriteOutcome>> update(const EncodedRows& rows, const GivenColumns& given, std::uint64_t most_bytes,
-                                      std::int64_t today_us = 0, const RowSet& outdated = {}, bool fills = false);
+                                      std::int64_t today_us = 0, const RowSet& outdated = {}, Fill fill = Fill::no);
   // Adds a row whose primary key is known to be new.
   void add_new(std::span<const Value> row);
   // These return the number of rows that they deleted. `partition_keys` are of the column's type, in any order, and

@@ -21,7 +21,7 @@ struct Chain {
 class Planner {
  public:
   Planner(const TableVersion& version, Locators& locators, const EncodedRows& rows, const GivenColumns& given,
-          std::int64_t today_us, const RowSet& outdated, bool fills)
+          std::int64_t today_us, const RowSet& outdated, Fill fill)
       : version_(version),
         locators_(locators),
         shape_(*version.layout->shape),
@@ -29,7 +29,7 @@ class Planner {
         given_(given),
         overdue_(shape_, today_us),
         outdated_(outdated),
-        fills_(fills),
+        fill_(fill),
         next_(rows.rows(), kNoRow),
         chains_by_key_(rows.rows()) {}
 
@@ -83,7 +83,7 @@ class Planner {
     for (std::uint32_t index = chain.first; index != kNoRow; index = next_[index]) {
       const std::span<const Value> row = rows_.row(index, scratch_);
       if (chain.stored && !changes && TH_TRY(starts_anew(*chain.stored, index, row))) current_.clear();
-      changes |= current_.empty() ? insert(index, row) : fills_ ? fill(row) : update(index, row);
+      changes |= current_.empty() ? insert(index, row) : fill_ != Fill::no ? fill(row) : update(index, row);
     }
     return changes;
   }
@@ -116,7 +116,7 @@ class Planner {
       ++outcome_.stale;
       return false;
     }
-    if (!is_whole(index, row) || (fills_ && shape_.version && row[*shape_.version] == Value())) {
+    if (!is_whole(index, row) || (fill_ != Fill::no && shape_.version && row[*shape_.version] == Value())) {
       missing_.push_back(index);
       return false;
     }
@@ -146,6 +146,11 @@ class Planner {
   }
 
   bool fill(std::span<const Value> row) {
+    if (fill_ == Fill::unless_older && shape_.version && row[*shape_.version] != Value() &&
+        is_newer(current_[*shape_.version], row[*shape_.version])) {
+      ++outcome_.stale;
+      return false;
+    }
     bool changes = false;
     bool differs = false;
     for (std::uint32_t position = 0; position < row.size(); ++position) {
@@ -167,7 +172,7 @@ class Planner {
   const GivenColumns& given_;
   const Overdue overdue_;
   const RowSet& outdated_;
-  const bool fills_;
+  const Fill fill_;
   RowReader reader_{version_};
   std::vector<Chain> chains_;
   std::vector<std::uint32_t> next_;  // For each row, the next with its key.
@@ -183,9 +188,9 @@ class Planner {
 
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
                                const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us,
-                               const RowSet& outdated, bool fills) {
+                               const RowSet& outdated, Fill fill) {
   TH_CHECK(given.fits(rows.rows()));
-  return Planner(version, locators, rows, given, today_us, outdated, fills).run(most_bytes);
+  return Planner(version, locators, rows, given, today_us, outdated, fill).run(most_bytes);
 }
 
 }  // namespace th::rows

@@ -5,6 +5,12 @@
 
 namespace th::rows {
 
+enum class Fill : std::uint8_t {
+  no,
+  from_any_version,  // As in the entries of release 0.9.0.
+  unless_older,  // A row with a lower version than the stored one is stale, as a later one may have cleared a column.
+};
+
 // The effect of an update, worked out before anything changes.
 struct UpdatePlan {
   Result<WriteOutcome> outcome;  // An error is a refusal that every replica gives.
@@ -20,10 +26,10 @@ struct UpdatePlan {
 // refused if the rows to store would take more than `most_bytes`. For the thread that appends to the table.
 // `today_us` and `outdated` are as in Table::write().
 //
-// With `fills`, a row sets only the columns that are null so far, whatever its version, and never the version itself.
-// One that sets none counts as skipped if it has another value, and else as a duplicate.
+// In a fill, a row sets only the columns that are null so far, and never the version. One that sets none counts as
+// skipped if it has another value, and else as a duplicate.
 Result<UpdatePlan> plan_update(const TableVersion& version, Locators& locators, const EncodedRows& rows,
                                const GivenColumns& given, std::uint64_t most_bytes, std::int64_t today_us,
-                               const RowSet& outdated, bool fills);
+                               const RowSet& outdated, Fill fill);
 
 }  // namespace th::rows
