@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "rows/column/narrowing.h"
 #include "rows/column/predicate.h"
@@ -27,6 +28,19 @@ Result<const rows::ColumnView*> BlockRows::column(ColumnId id) {
   if (!position) return fail(Code::unavailable, "table_pending", "the partition has yet to hear of column {}", id);
   if (*position >= segment_.block->summary().columns) return &rows::null_column();
   return &columns_.emplace(id, TH_TRY(reader_.read_whole(*position))).first->second.view();
+}
+
+Result<std::optional<rows::OwnedColumn>> BlockRows::picked(ColumnId id, std::span<const std::uint32_t> rows) {
+  const auto position = shape_.position_of(id);
+  if (rows.empty() || columns_.contains(id) || !position || *position >= segment_.block->summary().columns ||
+      shape_.type(*position) == ColumnType::string)
+    return std::nullopt;
+  TH_PROBE("sums.rows_picked");
+  auto& [reader, bytes] = stored_.try_emplace(id, rows::BlockReader(*segment_.block), "").first->second;
+  if (bytes.empty()) bytes = TH_TRY(reader.read_column(*position));
+  Result<rows::ColumnValues> values = rows::decode_column(bytes, segment_.rows, shape_.type(*position), rows);
+  if (!values) return std::nullopt;  // To read it whole tells what is wrong.
+  return rows::OwnedColumn(*std::move(values), nullptr);
 }
 
 std::uint32_t BlockRows::shared_codes(ColumnId id) {
@@ -66,13 +80,19 @@ Result<> Portions::open(BlockRows& block, const ScanSpec& input) {
   std::size_t rows = 0;
   for (const Portion portion : portions_) rows += portion.size();
   const std::size_t chunk_rows = std::min<std::size_t>(rows + rest_.size(), abi::kChunkRows);
+  std::vector<std::uint32_t> all;
+  for (const Portion portion : block.expects_few() ? portions_ : portions_.first(0))
+    all.insert(all.end(), portion.begin(), portion.end());
   for (const ColumnId id : input.columns) {
-    const rows::ColumnView* view = TH_TRY(block.column(id));
-    if (rows > block.rows() / kRowsOfALine && rows / portions_.size() < block.rows() / kRowsOfAStride)
+    std::unique_ptr<const rows::OwnedColumn> picked;
+    if (auto few = TH_TRY(block.picked(id, all))) picked = std::make_unique<const rows::OwnedColumn>(*std::move(few));
+    const rows::ColumnView* view = picked ? &picked->view() : TH_TRY(block.column(id));
+    if (!picked && rows > block.rows() / kRowsOfALine && rows / portions_.size() < block.rows() / kRowsOfAStride)
       view->values.prefetch({0, block.rows()});
     const std::uint32_t position = block.shape().position_of(id).value_or(0);
     const Column& column = block.shape().schema.columns[position];
     Output& output = outputs_.emplace_back(view, rows::type_for(input, column));
+    output.picked = std::move(picked);
     output.values = rows::Buffer::to_overwrite(chunk_rows * sizeof(std::int64_t));
     if (view->has_nulls()) output.nulls = rows::Buffer::to_overwrite(chunk_rows);
     CellColumn& cells = output.cells = {output.values.data(), reinterpret_cast<std::uint8_t*>(output.nulls.data())};
@@ -97,17 +117,18 @@ Result<std::uint32_t> Portions::next_columns(std::uint32_t /*input*/, std::span<
   const Portion listed = portion_ < portions_.size() ? portions_[portion_].subspan(given_) : Portion();
   const auto rows = static_cast<std::uint32_t>(std::min<std::size_t>(listed.size() + rest_.size(), abi::kChunkRows));
   if (rows == 0) return 0;
-  const auto copy = [&](const rows::Packed& values, std::uint8_t width, const rows::Buffer& to) {
-    listed.empty() ? rows::copy_values(values, rest_.first(rows), nullptr, width, to.data())
-                   : rows::copy_listed(values, listed.first(rows), width, to.data());
-  };
   for (std::size_t at = 0; at < outputs_.size(); ++at) {
     Output& output = outputs_[at];
+    const bool is_run = listed.empty() || output.picked;
+    const rows::Run run = output.picked ? rows::Run{all_given_, all_given_ + rows} : rest_.first(rows);
+    const auto copy = [&](const rows::Packed& values, std::uint8_t width, const rows::Buffer& to) {
+      is_run ? rows::copy_values(values, run, nullptr, width, to.data())
+             : rows::copy_listed(values, listed.first(rows), width, to.data());
+    };
     if (output.narrowed == nullptr) {
       copy(output.view->values, output.width, output.values);
-    } else if (listed.empty()
-                   ? !rows::copy_narrowed(output.view->values, rest_.first(rows), nullptr, output.values.data())
-                   : !rows::copy_narrowed(output.view->values, listed.first(rows), output.values.data())) {
+    } else if (is_run ? !rows::copy_narrowed(output.view->values, run, nullptr, output.values.data())
+                      : !rows::copy_narrowed(output.view->values, listed.first(rows), output.values.data())) {
       return rows::too_wide(*output.narrowed);
     }
     if (output.view->has_nulls()) copy(output.view->nulls, 1, output.nulls);
@@ -115,6 +136,7 @@ Result<std::uint32_t> Portions::next_columns(std::uint32_t /*input*/, std::span<
     columns[at] = output.cells;
   }
   (listed.empty() ? rest_.begin : given_) += rows;
+  all_given_ += rows;
   return rows;
 }
 

@@ -20,6 +20,11 @@ class BlockRows {
   std::uint64_t edition() const { return edition_; }
   // It lasts as long as this.
   Result<const rows::ColumnView*> column(ColumnId id);
+  // Each function will get only a few of the rows. So Portions decodes no others of a column of numbers.
+  void expect_few() { expects_few_ = true; }
+  bool expects_few() const { return expects_few_; }
+  // Those ascending rows of the column, or nothing if it is better taken whole.
+  Result<std::optional<rows::OwnedColumn>> picked(ColumnId id, std::span<const std::uint32_t> rows);
   // A bit for each row, which is set if it is live and passes.
   Result<std::vector<std::uint64_t>> mask_of(const std::vector<BoundFilter>& filters);
   // The rows of a mask, ascending.
@@ -36,6 +41,9 @@ class BlockRows {
   rows::BlockReader reader_;
   std::map<ColumnId, rows::OwnedColumn> columns_;
   std::map<ColumnId, std::uint32_t> shared_codes_;
+  bool expects_few_ = false;
+  // As they are stored. Each lies in its reader.
+  std::map<ColumnId, std::pair<rows::BlockReader, std::string_view>> stored_;
 };
 
 // Gives a `row` function some rows of a block, in *portions*. One thread.
@@ -59,6 +67,7 @@ class Portions final : public ColumnSource {
     ColumnType type;
     std::uint8_t width = 8;  // Of what is copied.
     const Column* narrowed = nullptr;
+    std::unique_ptr<const rows::OwnedColumn> picked;  // If set, the view has only the portions' rows.
     CellColumn cells;
     rows::Buffer values;
     rows::Buffer nulls;
@@ -76,6 +85,7 @@ class Portions final : public ColumnSource {
   bool opened_ = false;
   std::size_t portion_ = 0;
   std::uint32_t given_ = 0;  // Of its rows.
+  std::uint32_t all_given_ = 0;
 };
 
 }  // namespace th

@@ -39,6 +39,8 @@ Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const
     std::vector<std::uint64_t> names(blocks.size());
     std::ranges::transform(blocks, names.begin(), name_of);
     stretches.push_back(add_above(Level::stretch, std::move(names)));
+    for (Entry& block : std::span(entries_).last(blocks.size() + 1).first(blocks.size()))
+      block.stretch = stretches.back();
   }
   if (stretches.size() > 1) add_above(Level::crown, {stretches.rbegin(), stretches.rend()});
 }
@@ -74,6 +76,11 @@ std::uint64_t Agenda::add_above(Level level, std::vector<std::uint64_t> members)
   return entries_.emplace_back(level, name, std::move(members)).name;
 }
 
+bool Agenda::pays(const Entry& entry, const Recipe& recipe) {
+  return !entry.in_memory || recipe.layout == nullptr ||
+         entry.block->summary().rows >= recipe.layout->cells() / kCellsForARow;
+}
+
 std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std::span<const Recipe> recipes,
                                     std::size_t most) {
   const Node* const node = index.find(entry.level, entry.name);
@@ -83,10 +90,7 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
     if (lacked.size() == most) break;
     if (recipe.skips_blocks() && !entry.takes_coarse()) continue;
     if (entry.is_large ? !recipe.makes_large() : entry.level == Level::stretch && recipe.is_large) continue;
-    // A top's record would cost more than the rows.
-    if (entry.in_memory && recipe.layout != nullptr &&
-        entry.block->summary().rows < recipe.layout->cells() / kCellsForARow)
-      continue;
+    if (!pays(entry, recipe)) continue;
     while (series != made.end() && series->family < recipe.id) ++series;
     if (series == made.end() || series->family != recipe.id || (series->file && !series->is_usable()))
       lacked.push_back(recipe);
@@ -94,14 +98,20 @@ std::vector<Recipe> Agenda::lacking(const Index& index, const Entry& entry, std:
   return lacked;
 }
 
-std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> recipes,
+bool Agenda::is_covered(const Index& index, const Entry& entry, std::span<const Recipe> lacked) {
+  const Node* const stretch = entry.stretch != 0 ? index.find(Level::stretch, entry.stretch) : nullptr;
+  return stretch != nullptr &&
+         std::ranges::all_of(lacked, [&](const Recipe& recipe) { return stretch->usable(recipe.id) != nullptr; });
+}
+
+std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> recipes, const Cuts& cuts,
                                    absl::FunctionRef<bool(std::uint64_t)> is_coming, bool finally) const {
   absl::flat_hash_set<std::uint64_t> names(entries_.size());
   for (const Entry& entry : entries_) names.insert(entry.name);
   const auto is_wanted = [&](std::uint64_t family) {
     return std::ranges::binary_search(recipes, family, {}, &Recipe::id);
   };
-  // Once their stretches have them, the blocks of a family that has become coarse do without.
+  // Once their stretches have them, the blocks of a family that has become coarse do without, unless they are refined.
   std::vector<std::uint64_t> fine;
   for (const Recipe& recipe : recipes) {
     if (!recipe.skips_blocks()) fine.push_back(recipe.id);
@@ -119,10 +129,14 @@ std::optional<Index> Agenda::prune(const Index& index, std::span<const Recipe> r
       } else if (const bool is_fine = only_fine.contains(name);
                  !(is_fine ? std::ranges::includes(fine, node->series, {}, {}, &Series::family)
                            : std::ranges::includes(recipes, node->series, {}, &Recipe::id, &Series::family))) {
+        const auto goes = [&, block = name](const Series& series) {
+          const auto recipe = std::ranges::lower_bound(recipes, series.family, {}, &Recipe::id);
+          if (recipe == recipes.end() || recipe->id != series.family) return true;
+          return is_fine && recipe->skips_blocks() && !cuts.is_refined({block, recipe->family->item->key.filters});
+        };
+        if (std::ranges::none_of(node->series, goes)) continue;
         Node rest = *node;
-        std::erase_if(rest.series, [&](const Series& series) {
-          return !(is_fine ? std::ranges::binary_search(fine, series.family) : is_wanted(series.family));
-        });
+        std::erase_if(rest.series, goes);
         edit().at(level)[name] = std::make_shared<const Node>(std::move(rest));
       }
     }

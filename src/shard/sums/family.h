@@ -15,7 +15,7 @@ struct Family {
   std::shared_ptr<const Program> program;
   // Newest first, and empty if the function has no tops. The second is kept until all partitions have the first.
   std::vector<std::shared_ptr<const TopLayout>> layouts;
-  bool is_coarse = false;   // See Menu::is_coarse().
+  bool is_coarse = false;   // See Menu::is_coarse() and Families::hold_coarse().
   bool wants_large = true;  // Whether large series would pay, if it has too many keys for others. See Demand.
 };
 
@@ -49,7 +49,9 @@ struct Recipe {
   const Job& job() const { return family->item->job; }
   const Digest& function() const { return family->item->key.function; }
   const abi::Stage& stage() const { return family->program->manifest().stages[job().stage]; }
-  bool skips_blocks() const { return is_large || family->is_coarse; }
+  std::uint64_t edition() const { return layout != nullptr ? layout->edition() : 0; }
+  bool is_coarse() const { return family->is_coarse && !is_refined; }
+  bool skips_blocks() const { return is_large || is_coarse(); }
   bool makes_large() const { return is_large && family->wants_large; }
 
   // For a pass over a block of this many rows.
@@ -62,8 +64,9 @@ struct Recipe {
   std::uint64_t id = 0;
   const Family* family = nullptr;
   const TopLayout* layout = nullptr;
-  bool is_large = false;  // It is in Index::large.
-  bool is_slow = false;   // Its function has taken longer than kLongestQuickPass. Its sums come after all others.
+  bool is_large = false;    // It is in Index::large.
+  bool is_slow = false;     // Its function has taken longer than kLongestQuickPass. Its sums come after all others.
+  bool is_refined = false;  // For one block, which gets steps though the family is coarse. See Cuts.
 };
 
 }  // namespace th::sums

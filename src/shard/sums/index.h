@@ -63,6 +63,7 @@ struct Index {
   std::array<Nodes, 3> levels;
   absl::btree_set<std::uint64_t> complete;  // The families that have once been made for all nodes.
   absl::btree_set<std::uint64_t> large;     // Those that have too many keys for usual series. See LargeSums.
+  absl::btree_set<std::uint64_t> coarse;    // Those that were coarse at the last step. It is not stored.
 };
 
 }  // namespace th::sums

@@ -22,6 +22,7 @@ constexpr Duration kBetweenLooksForAWorker = 1ms;
 // each step queues the next by itself, for this long.
 constexpr Duration kLongestRunOfSteps = 50ms;
 constexpr Duration kCalmBeforeARush = 3s;
+constexpr int kCalmInPatience = 4;
 // A low priority spares calls neither the disk nor a hypervisor that stops busy machines first. So while there are
 // calls, followers get a third of a lone core at most.
 constexpr int kRestForAFollowersStep = 2;
@@ -151,6 +152,17 @@ bool Keeper::is_warm(PartitionId partition) const {
   });
 }
 
+// Led replicas come first, and take turns.
+bool Keeper::is_made(TableId table) const {
+  return std::ranges::any_of(kept_, [&](const auto& each) {
+    return each.first.second == table && each.second.is_warm_for(families_->tables.at(table));
+  });
+}
+
+bool Keeper::is_calm() const {
+  return !demand_.is_lacking() && env_.loop.now() >= changed_at_ + env_.limits.sums_patience / kCalmInPatience;
+}
+
 bool Keeper::is_ready(Instant loaded_by) const {
   return menus_.is_settled() && is_composed() && (!families_->lacks_artifacts || composed_at_ > loaded_by) &&
          std::ranges::all_of(held_partitions(), [this](PartitionId each) { return !leads(each) || is_warm(each); });
@@ -169,8 +181,7 @@ void Keeper::tick() {
   is_idle_ = menus_.menu()->items().empty() && kept_.empty() && has_settled_ == is_on();
   next_tick_.start(is_idle_ ? kBetweenIdleTicks : kBetweenTicks, [this] { tick(); });
   has_settled_ = has_settled_ || (menus_.is_settled() && is_composed());
-  if (!is_composed() || families_->wanted_large != demand_.wanted_large() ||
-      (families_->stays_coarse && !demand_.is_lacking()) ||
+  if (!is_composed() || families_->wanted_large != demand_.wanted_large() || (families_->holds_coarse && is_calm()) ||
       (families_->lacks_artifacts && env_.loop.now() >= composed_at_ + kBetweenIdleTicks)) {
     compose();
   }
@@ -216,7 +227,7 @@ void Keeper::compose() {
       Families::of(*menus_.menu(), demand_.wanted_large(), *cluster_.catalog(), artifacts_, env_.limits));
   // A step would take the stored sums of the missing families for leftovers.
   if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.sums_patience) return;
-  if (families_ && demand_.is_lacking()) families->stay_coarse(*families_);
+  if (families_) families->hold_coarse(*families_, std::bind_front(&Keeper::is_made, this), is_calm());
   composing_ = true;
   scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front,
                     [this, &loop = env_.loop, families, began = env_.loop.now()]() mutable {
@@ -224,7 +235,8 @@ void Keeper::compose() {
                       loop.post([this, families = std::move(families), began] {
                         composing_ = false;
                         composed_at_ = began;
-                        if (families_ && families_->wanted_large != families->wanted_large) {
+                        if (families_ && (families_->wanted_large != families->wanted_large ||
+                                          families_->holds_coarse != families->holds_coarse)) {
                           for (auto& [name, kept] : kept_) kept.is_due = true;
                         }
                         if (!families_ || !families_->has_the_sums_of(*families)) changed_at_ = began;
@@ -253,7 +265,8 @@ void Keeper::look() {
     }
   }
   for (auto& [name, kept] : kept_) {
-    kept.is_due = kept.is_due || env_.loop.now() >= kept.next_check;
+    kept.is_cut = shelf_.has_wanted_cuts(name);
+    kept.is_due = kept.is_due || kept.is_cut || env_.loop.now() >= kept.next_check;
     kept.has_begun = kept.has_begun || may_begin(name.first, kept);
   }
   cold_gauge_.Set(static_cast<double>(std::ranges::count(held, false, std::bind_front(&Keeper::is_warm, this))));
@@ -285,6 +298,7 @@ bool Keeper::may_start(Name name, const Kept& kept) const {
 Keeper::Pace Keeper::pace_of(Name name, const Kept& kept) const {
   const Families::OfTable* const families = families_of(name.second);
   const Pace least = families != nullptr && families->wants_large && leads(name.first) ? Pace::expensive : Pace::spare;
+  if (kept.is_cut) return Pace::lacked;
   if (kept.is_slow && !kept.owes_purge) return least;
   if (leads(name.first) && demand_.is_lacking()) return Pace::lacked;
   const bool is_cold = families != nullptr && !kept.is_warm_for(*families);
@@ -390,6 +404,7 @@ void Keeper::finish(const Step& step) {
   kept.is_running = false;
   kept.room = step.room;
   kept.is_slow = step.is_slow;
+  kept.is_cut = shelf_.has_wanted_cuts(step.name);
   kept.has_failed = !step.is_done;
   if (!step.is_done) {
     TH_PROBE("sums.step_failed");

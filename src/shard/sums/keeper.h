@@ -67,6 +67,7 @@ class Keeper {
     bool owes_purge = false;
     Instant next_check;  // It is due then anyway. After a failure it is not before.
     bool has_failed = false;
+    bool is_cut = false;                       // It has blocks to refine.
     bool is_slow = false;                      // See TableSums::Progress. Its steps then hold no worker.
     std::optional<std::uint64_t> made_for;     // The signature of the families that it has last finished, or failed to.
     std::weak_ptr<const rows::Layout> layout;  // That it did so for,
@@ -100,6 +101,8 @@ class Keeper {
   unsigned on_workers() { return running(Pace::awaited) + running(Pace::lacked); }
   bool is_on() const { return env_.limits.partial_cache_bytes > 0; }
   bool is_composed() const;
+  bool is_made(TableId table) const;
+  bool is_calm() const;
   bool is_rushing() const;
   bool leads(PartitionId partition) const { return replicas_.leads(group_of(partition)); }
   std::vector<PartitionId> held_partitions() const;

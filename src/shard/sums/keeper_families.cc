@@ -24,16 +24,24 @@ Families Families::of(const Menu& menu, std::set<SumsKey> wanted_large, const Ca
   return all;
 }
 
-void Families::stay_coarse(const Families& earlier) {
-  std::set<SumsKey> coarse;
-  for (const auto& [id, table] : earlier.tables) {
-    for (const Family& family : table.families) {
-      if (family.is_coarse) coarse.insert(family.item->key);
-    }
-  }
-  for (auto& [id, table] : tables) {
+void Families::hold_coarse(const Families& earlier, absl::FunctionRef<bool(TableId)> is_made, bool is_calm) {
+  for (const auto& [id, before] : earlier.tables) {
+    if (!tables.contains(id)) continue;
+    std::map<SumsKey, bool> were_coarse;
+    for (const Family& family : before.families) were_coarse[family.item->key] = family.is_coarse;
+    const auto is_new_filter = [&](const SumsKey& key) {
+      const auto first = were_coarse.lower_bound({key.function});
+      return !were_coarse.contains(key) && first != were_coarse.end() && first->first.function == key.function;
+    };
+    OfTable& table = tables.at(id);
+    const bool takes_new = before.holds_coarse || is_made(id);
+    const bool has_new = std::ranges::any_of(
+        table.families, [&](const Family& family) { return !were_coarse.contains(family.item->key); });
+    if (is_calm && !has_new) continue;
     for (Family& family : table.families) {
-      if (!family.is_coarse && coarse.contains(family.item->key)) family.is_coarse = stays_coarse = true;
+      const auto was = were_coarse.find(family.item->key);
+      const bool is_held = was != were_coarse.end() ? was->second : takes_new && is_new_filter(family.item->key);
+      if (is_held && !family.is_coarse) family.is_coarse = table.holds_coarse = holds_coarse = true;
     }
   }
 }

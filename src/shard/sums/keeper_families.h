@@ -15,6 +15,7 @@ struct Families {
   struct OfTable {
     std::vector<Family> families;  // In the menu's order.
     std::uint64_t signature = 0;   // Changes when a family comes or goes, or has other watched keys.
+    bool holds_coarse = false;     // Some family is coarse only by hold_coarse().
     bool wants_large = false;      // Some family does.
   };
 
@@ -24,14 +25,16 @@ struct Families {
   // Then on a worker, as it runs guests. It leaves out any whose job does not have its key, since the sums are looked
   // up by that alone.
   void verify();
-  // Before it is shared. The menu's order changes often at first, and each family that becomes fine costs a pass.
-  void stay_coarse(const Families& earlier);
+  // Before it is shared. Calls wait for the sums of a new filter, and coarse ones take a third of the time. So in a
+  // table that `is_made`, the new filter of an earlier function starts coarse. Each family that becomes fine then costs
+  // a pass, and thresholds are edited in a row. So none does unless the menu `is_calm`.
+  void hold_coarse(const Families& earlier, absl::FunctionRef<bool(TableId)> is_made, bool is_calm);
   bool has_the_sums_of(const Families& other) const;
 
   Menu::Edition edition;
   std::set<SumsKey> wanted_large;
   std::map<TableId, OfTable> tables;
-  bool stays_coarse = false;     // Some family is coarse only for that reason.
+  bool holds_coarse = false;     // Some table does.
   bool lacks_artifacts = false;  // Some item was left out because its artifact is not loaded.
   bool awaits_loading = false;   // And that artifact is live, and has not failed to load.
 };

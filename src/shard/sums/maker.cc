@@ -4,10 +4,12 @@
 #include <map>
 #include <set>
 
+#include "base/check.h"
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
 #include "base/planted.h"
+#include "rows/block/block_cache.h"
 #include "shard/run/block_rows.h"
 #include "shard/sums/large_maker.h"
 #include "shard/sums/placed_pass.h"
@@ -16,6 +18,10 @@ namespace th::sums {
 namespace {
 
 constexpr const char* kLongerSteps = "longer_steps";
+// To pick a row out of a column's frames takes as long as to decode so many, and to walk the frames takes as long as to
+// pick that part of the rows.
+constexpr std::uint32_t kFewRowsOneIn = 3;
+constexpr std::uint32_t kPickingCostsOneIn = 32;
 
 std::uint64_t seed_of(std::uint64_t family, std::uint64_t node) { return rows::mix_key(family, node); }
 
@@ -67,34 +73,43 @@ class Collector {
 // The recipes that share their cells, as they have one function and one layout.
 std::vector<std::vector<Recipe>> by_function(std::span<const Recipe> recipes) {
   std::map<std::pair<Digest, std::uint64_t>, std::vector<Recipe>> groups;
-  for (const Recipe& recipe : recipes)
-    groups[{recipe.function(), recipe.layout != nullptr ? recipe.layout->edition() : 0}].push_back(recipe);
+  for (const Recipe& recipe : recipes) groups[{recipe.function(), recipe.edition()}].push_back(recipe);
   std::vector<std::vector<Recipe>> all;
   for (auto& [function, alike] : groups) all.push_back(std::move(alike));
   return all;
+}
+
+// Into empty totals.
+Result<> read_totals(SeriesReader& reader, const Cells& cells, const Series& series, rows::Run members,
+                     const PeakTable& peaks, Totals& totals) {
+  totals.rows = TH_TRY(reader.add(series, members, 1, totals.sums, totals.tops ? &*totals.tops : nullptr));
+  totals.peaks.resize(cells.peaks(), kNoPeak);
+  peaks.raise(members, totals.peaks);
+  return {};
 }
 
 // One function's pass over a block, filter by filter from the narrowest. A filter that passes all the rows of an
 // earlier one starts from its steps, so that of `amount >= 500` reads only the rows below 800 if that is a filter too.
 class FunctionPass final : EmitSink {
  public:
-  FunctionPass(const Limits& limits, BlockRows& block, const Recipe& any)
+  FunctionPass(const Limits& limits, BlockRows& block, rows::OpenFiles& files, const Recipe& any)
       : limits_(limits),
         block_(block),
+        files_(files),
         layout_(any.layout),
         most_cells_(most_cells(limits, any)),
         cells_(cells_for(any.stage(), any.layout)) {}
 
   // Returns the shift of its steps.
-  Result<std::uint8_t> make(const Recipe& recipe, const RowMask& mask, std::uint64_t seed, SeriesWriter& writer) {
+  Result<std::uint8_t> make(const Wanted& family, SeriesWriter& writer) {
     Result<> added;
     do {
-      made_ = {.mask = &mask, .shift = shift_for(recipe)};
-      added = add_rows(recipe);
+      made_ = {.mask = family.mask, .shift = shift_for(family.recipe)};
+      added = add_rows(family.recipe, family.base);
       if (Totals unwanted(nullptr); !added) cells_.drain(1, unwanted.sums, unwanted.peaks);
     } while (!added && added.error().reason == kLongerSteps);
     TH_TRY(added);
-    TH_TRY(writer.add(seed, cells_, made_.steps, layout_, /*fine=*/false));
+    TH_TRY(writer.add(family.seed, cells_, made_.steps, layout_, /*fine=*/false));
     if (bases_.size() == kMostBases) bases_.pop_back();
     return bases_.emplace_front(std::move(made_)).shift;
   }
@@ -111,7 +126,7 @@ class FunctionPass final : EmitSink {
   }
 
   // Returns the rows that are left.
-  Result<std::vector<std::uint32_t>> start_from_a_base(const Recipe& recipe) {
+  Result<std::vector<std::uint32_t>> start_from_a_base(const Recipe& recipe, const StoredBase& stored) {
     Totals empty(layout_);
     if (layout_ != nullptr && layout_->cells() > 0) {
       const std::uint32_t matched = rows::count_mask(block_.rows(), made_.mask->data());
@@ -120,17 +135,28 @@ class FunctionPass final : EmitSink {
     made_.steps.assign(((block_.rows() - 1) >> made_.shift) + 1, empty);
     const auto base = std::ranges::find_if(
         bases_, [&](const Steps& each) { return each.shift <= made_.shift && is_subset(*each.mask, *made_.mask); });
-    has_base_ = base != bases_.end();
+    const RowMask* summed = base != bases_.end() ? base->mask : nullptr;
+    if (stored.mask != nullptr && (summed == nullptr || is_subset(*summed, *stored.mask))) {
+      TH_PROBE("sums.started_from_stored");
+      TH_ENSURE(made_.steps.size() == 1, "only a series without steps starts from a stretch's");
+      SeriesReader reader(cells_, files_, nullptr);
+      Bytes buffer;
+      const PeakTable peaks = TH_TRY(reader.peaks(*stored.series, buffer));
+      TH_TRY(read_totals(reader, cells_, *stored.series, {stored.member, stored.member + 1}, peaks, made_.steps[0]));
+      summed = stored.mask;
+    } else {
+      for (std::size_t step = 0; summed != nullptr && step < base->steps.size(); ++step)
+        TH_TRY(made_.steps[step >> (made_.shift - base->shift)].add(base->steps[step]));
+    }
+    has_base_ = summed != nullptr;
     if (!has_base_) return block_.list(*made_.mask);
-    for (std::size_t step = 0; step < base->steps.size(); ++step)
-      TH_TRY(made_.steps[step >> (made_.shift - base->shift)].add(base->steps[step]));
     RowMask rest(made_.mask->size());
-    std::ranges::transform(*made_.mask, *base->mask, rest.begin(), std::bit_xor());
+    std::ranges::transform(*made_.mask, *summed, rest.begin(), std::bit_xor());
     return block_.list(rest);
   }
 
-  Result<> add_rows(const Recipe& recipe) {
-    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe));
+  Result<> add_rows(const Recipe& recipe, const StoredBase& stored) {
+    const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe, stored));
     if (rows.empty() || (planted(PlantedFault::wrong_sum) && rows.size() % 7 == 0)) return {};
     std::vector<Portions::Portion> portions;
     for (auto begin = rows.begin(); portions.size() < made_.steps.size(); begin += std::ssize(portions.back()))
@@ -166,6 +192,7 @@ class FunctionPass final : EmitSink {
 
   const Limits& limits_;
   BlockRows& block_;
+  rows::OpenFiles& files_;
   const TopLayout* const layout_;
   const std::size_t most_cells_;
   Cells cells_;
@@ -197,10 +224,7 @@ Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, std::size_t
   SeriesReader reader(cells, files, nullptr);
   std::vector<Totals> totals;
   const auto take = [&](const Series& series, rows::Run members, const PeakTable& peaks) -> Result<> {
-    Totals& own = totals.emplace_back(recipe.layout);
-    own.rows = TH_TRY(reader.add(series, members, 1, own.sums, own.tops ? &*own.tops : nullptr));
-    own.peaks.resize(cells.peaks(), kNoPeak);
-    peaks.raise(members, own.peaks);
+    TH_TRY(read_totals(reader, cells, series, members, peaks, totals.emplace_back(recipe.layout)));
     if (cells.size() > most_cells) return fail(Code::budget, "keys", "the tallies are too large");
     return {};
   };
@@ -251,29 +275,45 @@ const rows::Segment* Above::block_of(std::size_t member) const {
 }
 
 Result<Made> make_block(const Limits& limits, const rows::Block& block, const rows::Shape& shape,
-                        std::span<const Recipe> recipes) {
+                        std::span<const Recipe> recipes, const StoredBases& bases) {
   const rows::Segment all{.block = block.shared_from_this(), .rows = block.summary().rows};
   BlockRows rows(all, shape, /*edition=*/1);
-  std::map<Digest, std::pair<std::uint32_t, RowMask>> masks;  // By filters, with their numbers of rows.
-  for (const Recipe& recipe : recipes) {
-    auto& [count, mask] = masks[recipe.family->item->key.filters];
-    if (!mask.empty()) continue;
-    mask = TH_TRY(rows.mask_of(recipe.job().inputs[0].filters));
-    count = rows::count_mask(all.rows, mask.data());
-  }
-  Collector made;
+  std::map<Digest, RowMask> masks;  // By filters.
+  const auto mask_of = [&](const Recipe& recipe) -> Result<const RowMask*> {
+    RowMask& mask = masks[recipe.family->item->key.filters];
+    if (mask.empty()) mask = TH_TRY(rows.mask_of(recipe.job().inputs[0].filters));
+    return &mask;
+  };
+  std::vector<std::vector<Wanted>> functions;
+  std::uint64_t most_rows = 0;  // That one function gets.
   for (const std::vector<Recipe>& alike : by_function(recipes)) {
-    std::vector<Wanted> families;
+    std::vector<Wanted>& families = functions.emplace_back();
+    std::uint64_t own_rows = 0;
     for (const Recipe& recipe : alike) {
-      const auto& [count, mask] = masks.at(recipe.family->item->key.filters);
-      families.push_back({recipe, &mask, count, seed_of(recipe.id, block.summary().sum)});
+      const RowMask* const mask = TH_TRY(mask_of(recipe));
+      Wanted& family = families.emplace_back(recipe, mask, rows::count_mask(all.rows, mask->data()),
+                                             seed_of(recipe.id, block.summary().sum));
+      if (const auto base = bases.find(recipe.id); base != bases.end()) {
+        const RowMask* const narrower = TH_TRY(mask_of(*base->second.recipe));
+        if (is_subset(*narrower, *mask)) {
+          family.base = base->second;
+          std::tie(family.base.mask, family.base.rows) =
+              std::pair(narrower, rows::count_mask(all.rows, narrower->data()));
+        }
+      }
+      own_rows += family.unsummed_rows() + all.rows / kPickingCostsOneIn;
     }
+    most_rows = std::max(most_rows, own_rows);
+  }
+  if (most_rows < all.rows / kFewRowsOneIn) rows.expect_few();
+  Collector made;
+  for (std::vector<Wanted>& families : functions) {
     std::ranges::stable_sort(families, {}, &Wanted::rows);
     const std::vector<std::uint8_t> shifts = make_placed(limits, rows, families, made.writer());
-    FunctionPass pass(limits, rows, alike[0]);
+    FunctionPass pass(limits, rows, block.cache().open_files(), families[0].recipe);
     for (std::size_t at = 0; at < families.size(); ++at) {
-      const auto& [recipe, mask, count, seed] = families[at];
-      const Result<std::uint8_t> shift = shifts.empty() ? pass.make(recipe, *mask, seed, made.writer()) : shifts[at];
+      const Recipe& recipe = families[at].recipe;
+      const Result<std::uint8_t> shift = shifts.empty() ? pass.make(families[at], made.writer()) : shifts[at];
       if (!shift && shift.error().reason == "cpu" && !recipe.is_slow) {
         made.note_slow(recipe.function());
         break;

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <map>
+
 #include "rows/version/table_version.h"
 #include "shard/sums/family.h"
 #include "shard/sums/index.h"
+#include "shard/sums/steps.h"
 
 // Makes the series of one node for some families. It blocks, and may run guests. An error is one that may pass, such as
 // a lack of memory. A family whose function fails, or whose tallies are too large, just gets no place.
@@ -15,9 +18,13 @@ struct Made {
   std::vector<std::uint64_t> large;  // The families that need large series. A stretch has no entry for them.
 };
 
-// From all of a block's rows, dead ones too. The shape is the table's.
+// By family. They are only hints, and have no masks.
+using StoredBases = std::map<std::uint64_t, StoredBase>;
+
+// From all of a block's rows, dead ones too. The shape is the table's. The buckets of a series that starts from a
+// stored base are rounded up, so it is good only for adding up a stretch.
 Result<Made> make_block(const Limits& limits, const rows::Block& block, const rows::Shape& shape,
-                        std::span<const Recipe> recipes);
+                        std::span<const Recipe> recipes, const StoredBases& bases = {});
 
 // A stretch or the crown.
 struct Above {

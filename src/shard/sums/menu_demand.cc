@@ -16,6 +16,7 @@ constexpr std::uint32_t kOrdersToRepeat = 2;
 // then, so the usual worth would take a minute to show.
 constexpr std::uint64_t kWorthJoining = kWorthWanting / 32;
 constexpr Duration kLackedFor = 500ms;
+constexpr Duration kComingFor = 200ms;
 constexpr double kOrdersOfAShare = 128;
 // Finding an order's worth reads a line for each block, which is a tenth of what an order with sums costs.
 constexpr std::uint32_t kWeighOneIn = 16;
@@ -52,7 +53,7 @@ void Demand::count(const Job& job, const Subject& subject, std::span<const rows:
   const Menu::Item listed = menu_->find(subject.key);
   if (!listed) {
     const std::uint64_t worth = worth_of(subject.window, tables, kBlocksAtEdges);
-    if (worth == 0) return;
+    if (worth == 0 && !menu_->has_function(subject.key.function)) return;
     make_room();
     Counted& counted = counts_[subject.key];
     ++counted.orders;
@@ -94,7 +95,15 @@ void Demand::count_unmet(Counted& counted, const Job& job, const Subject& subjec
   counted.next_wish = counted.unmet_worth + kWorthWanting;
   MenuItem item = item_for(job, subject);
   if (encode(item.job).size() > kMostJobBytes) return;
+  counted.coming_until = counted.coming_until.value_or(env_.loop.now() + kComingFor);
   if (!std::exchange(counted.wanted, std::move(item))) env_.loop.post(hear_wanted_);
+}
+
+bool Demand::is_coming(const SumsKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto found = counts_.find(key);
+  return (found != counts_.end() && env_.loop.now() < found->second.coming_until) ||
+         (env_.loop.now() < listed_at_ + kComingFor && menu_->find(key));
 }
 
 void Demand::make_room() {
@@ -112,6 +121,8 @@ void Demand::set_menu(std::shared_ptr<const Menu> menu) {
   const std::lock_guard lock(mutex_);
   absl::erase_if(counts_, [&](const auto& each) { return !menu_->find(each.first) != !menu->find(each.first); });
   std::erase_if(wanted_large_, [&](const SumsKey& key) { return !menu->find(key); });
+  if (std::ranges::any_of(menu->items(), [this](const Menu::Item& item) { return !menu_->find(item->key); }))
+    listed_at_ = env_.loop.now();
   menu_ = std::move(menu);
 }
 

@@ -41,6 +41,8 @@ class Demand {
   // sealed blocks, or to wait.
   void count(const Job& job, const Subject& subject, std::span<const rows::TableVersion* const> tables, bool lacked);
 
+  // Whether the key has only just been wanted or listed, so that its making is about to begin.
+  bool is_coming(const SumsKey& key);
   // Whether an order has lately lacked the sums of a key on the menu.
   bool is_lacking() const { return env_.loop.now() < lacking_until_.load(); }
   // Whether so many of them have that the host fails at its job.
@@ -73,6 +75,7 @@ class Demand {
     std::uint64_t large_worth = 0;
     std::uint64_t next_wish = kWorthWanting;
     std::optional<MenuItem> wanted;
+    std::optional<Instant> coming_until;
   };
 
   std::uint64_t worth_of(rows::Range window, std::span<const rows::TableVersion* const> tables,
@@ -90,6 +93,7 @@ class Demand {
   absl::node_hash_map<SumsKey, Counted> counts_;
   std::set<SumsKey> lacked_;
   std::set<SumsKey> wanted_large_;
+  Instant listed_at_ = Instant::min();  // The latest new item.
   Instant halved_at_ = env_.loop.now();
 };
 

@@ -11,7 +11,10 @@ namespace th::sums {
 class PassingBlocks {
  public:
   // Makes those of one block that the stretch lacks. If there is none, it returns false, and has set Above::passing.
-  Result<bool> make_next(const Limits& limits, Above& stretch, std::span<const Recipe> recipes);
+  // A threshold starts from the sums of the next narrower one among `all` that the stretch's `stored` node has.
+  // That may be null.
+  Result<bool> make_next(const Limits& limits, Above& stretch, const Node* stored, std::span<const Recipe> recipes,
+                         std::span<const Recipe> all);
   // Once the stretch has been made. It keeps the series of the families that are still to come.
   void forget(const Made& made);
   void clear() { nodes_.clear(); }

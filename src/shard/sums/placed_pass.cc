@@ -139,7 +139,7 @@ std::vector<std::uint8_t> make_placed(const Limits& limits, BlockRows& block, st
   const Recipe& any = families[0].recipe;
   if (any.layout == nullptr || !any.layout->has_all_tallies(any.stage().tallies.size())) return {};
   std::uint64_t rows = 0;
-  for (const Wanted& family : families) rows += family.rows;
+  for (const Wanted& family : families) rows += family.unsummed_rows();
   if (any.layout->measures() > kMostMeasures || rows < block.rows()) return {};
   PlacedPass pass(limits, block, families);
   if (!pass.run()) return {};

@@ -38,6 +38,12 @@ Result<> Shelf::drop(Name name) {
   return {};
 }
 
+bool Shelf::has_wanted_cuts(Name name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = tables_.find(name);
+  return found != tables_.end() && found->second->cuts().has_wanted();
+}
+
 std::vector<Shelf::Name> Shelf::tables() const {
   const std::lock_guard lock(mutex_);
   const auto names = std::views::keys(tables_);

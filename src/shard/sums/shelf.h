@@ -30,6 +30,11 @@ class Shelf {
   void note_damage() { ++counters_.damage; }
   // When sums were last made in a partition that the node leads.
   Instant made_at() const { return counters_.made_at; }
+  // How often they have been, for about one block each time.
+  std::uint64_t led_steps() const { return counters_.led_steps; }
+  // How often a replica has completed some families.
+  std::uint64_t completions() const { return counters_.completions; }
+  bool has_wanted_cuts(Name name) const;
   KeptWindows& windows() { return windows_; }
 
  private:

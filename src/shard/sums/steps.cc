@@ -22,10 +22,10 @@ bool is_subset(const RowMask& part, const RowMask& whole) {
   return std::ranges::equal(part, whole, [](std::uint64_t some, std::uint64_t all) { return (some & ~all) == 0; });
 }
 
-// The blocks of a coarse family keep no series.
+// The blocks of a coarse family keep no series, unless they are refined.
 TopExtract::Allowed extract_for(const Limits& limits, const Recipe& recipe, std::uint32_t matched_rows,
                                 std::uint32_t block_rows) {
-  if (recipe.family->is_coarse) return TopExtract::Allowed::none();
+  if (recipe.is_coarse()) return TopExtract::Allowed::none();
   return TopExtract::Allowed::in(matched_rows, block_rows, recipe.job().partitions, limits);
 }
 
@@ -35,7 +35,7 @@ std::uint8_t step_shift_for(const Limits& limits, const Recipe& recipe, std::uin
   const std::uint32_t steps = !is_filtered ? kStepsWithoutAFilter : top_cells > 0 ? kStepsOfAFilteredTop : kSteps;
   const std::uint32_t shrinking = !is_filtered && block_rows <= limits.block_rows / 2 ? kShorterUnlessFull : 1;
   const std::size_t usual =
-      recipe.family->is_coarse ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps) / shrinking;
+      recipe.is_coarse() ? block_rows : std::min(limits.block_rows / steps, block_rows / kLeastSteps) / shrinking;
   // A small `block_rows` scales all sizes down.
   const std::size_t for_cells = (cells * kRowsOfACell + top_cells * (is_filtered ? kRowsOfAFilteredTopCell : 1)) /
                                 shrinking * std::min(limits.block_rows, kUsualBlockRows) / kUsualBlockRows;

@@ -15,11 +15,6 @@ constexpr Duration kFirstParking = 500us;
 constexpr int kMostParkings = 3;
 // Each try that meets damage has one file less to meet it in.
 constexpr int kMostTries = 16;
-// A scan of more rows, which takes about a millisecond, takes turns with the making of their sums.
-constexpr std::uint64_t kMostUnmadeRows = 500'000;
-constexpr Duration kMakingGoesOnFor = 1s;
-constexpr Duration kWaitForTheMaking = 200ms;
-constexpr int kRestForEachScan = 4;
 
 std::optional<Served> reason_against(const OrderRun::Setup& setup, bool is_on) {
   if (!can_reuse(*setup.program, setup.job)) return Served::shape;
@@ -37,6 +32,18 @@ std::uint64_t rows_within(rows::Range window, std::span<const rows::TableVersion
   double rows = 0;
   for (const rows::TableVersion* table : tables) rows += guess_rows(*table->layout, window);
   return static_cast<std::uint64_t>(rows);
+}
+
+// The rows of the stretches inside the window that have no series of the family. A plan would visit each of their
+// blocks.
+std::uint64_t rows_of_unmade_stretches(std::span<const Part> parts, std::uint64_t family, rows::Range window) {
+  std::uint64_t rows = 0;
+  for (const Part& part : parts) {
+    if (part.level == Index::Level::block || part.node->find(family) != nullptr) continue;
+    if (part.level == Index::Level::crown) rows += rows_of_unmade_stretches(part.members, family, window);
+    if (part.level == Index::Level::stretch && window.contains(part.orders)) rows += part.rows;
+  }
+  return rows;
 }
 
 // The newest that all partitions have completed, or else the newest.
@@ -145,14 +152,17 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
       demand_->count(unranked ? *unranked : setup.job, subject, tables, lacked);
   };
   const auto must_take_turns = [&](std::uint64_t rows) {
-    return rows > kMostUnmadeRows && !pending.may_scan && env_.loop.now() < shelf_.made_at() + kMakingGoesOnFor;
+    return !pending.may_scan &&
+           making_queue_.must_wait(rows, demand_->is_coming(subject.key), setup.deadline, pending.wait);
   };
   const Menu::Item item = menu->find(subject.key);
   const auto& layouts = menu->layouts_of(subject.key);
   if (!item || (item->has_tops() && layouts.empty())) {
     if (setup.defers_demand) return Served::first_call;
     count(/*lacked=*/true);
-    if (demand_->is_lacking() && must_take_turns(rows_within(subject.window, tables))) return Again::after_the_making;
+    if ((demand_->is_lacking() || demand_->is_coming(subject.key)) &&
+        must_take_turns(rows_within(subject.window, tables)))
+      return Again::after_the_making;
     return Served::first_call;
   }
   pending.setup.defers_demand = false;
@@ -160,13 +170,18 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   add_columns(item->job.inputs[0], columns);
   absl::InlinedVector<std::shared_ptr<const Cover>, 8> covers;
   for (std::size_t shard = 0; shard < tables.size(); ++shard) {
-    const PartitionId partition = setup.order.targets.partitions[setup.shards[shard].position];
-    covers.push_back(TH_TRY(shelf_.open({partition, table})->cover(*tables[shard], columns, misses)));
+    covers.push_back(TH_TRY(sums_of(setup, shard)->cover(*tables[shard], columns, misses)));
   }
   if (!misses.empty()) return Again::after_the_disk;
   const std::shared_ptr<const TopLayout> layout = choose_layout(layouts, *item, covers);
   const std::uint64_t family = stored_family_id(*item, layout.get());
   const bool is_large = std::ranges::any_of(covers, [&](const auto& it) { return it->index->large.contains(family); });
+  const bool is_coarse = covers[0]->index->coarse.contains(family);
+  const auto end = [&](Reading& reading, const KeptWindows::Place& place, std::unique_ptr<KeptWindow> kept) {
+    Result<Verdict> verdict = conclude_and_keep(reading, place, std::move(kept));
+    if (is_coarse && reading.opened_rows() > env_.limits.block_rows && misses.empty()) note_opened(setup, subject);
+    return verdict;
+  };
 
   KeptWindows& windows = shelf_.windows();
   const bool keeps = windows.is_on() && !is_large;
@@ -180,19 +195,23 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
       moves_.Increment();
       count(/*lacked=*/false);
       kept->is_proven |= !misses.is_retry();
-      return conclude_and_keep(reading, place, std::move(kept));
+      return end(reading, place, std::move(kept));
     }
     if (moved == Reading::Moved::not_now) windows.put(place, std::move(kept));
     if (!misses.empty()) return Again::after_the_disk;
   }
 
+  if (is_coarse && !is_large && !covers[0]->index->complete.contains(family)) {
+    std::uint64_t rows = 0;
+    for (const auto& cover : covers) rows += rows_of_unmade_stretches(cover->parts, family, subject.window);
+    if (must_take_turns(rows)) return count(/*lacked=*/true), Again::after_the_making;
+  }
   Reading reading(env_, setup, subject, family, layout.get(), tables, covers, misses);
   const Reading::Cost cost = TH_TRY(reading.plan());
   if (is_large && !setup.may_run_on && !pending.is_counted) demand_->count_large(subject, tables);
   // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.
-  const bool lacks =
-      !is_large && cost.unmade_rows > env_.limits.block_rows / 16 &&
-      (!menu->is_coarse(subject.key, env_.limits) || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
+  const bool lacks = !is_large && cost.unmade_rows > env_.limits.block_rows / 16 &&
+                     (!is_coarse || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
   count(lacks);
   if (lacks && must_take_turns(cost.scanned_rows)) return Again::after_the_making;
   // A scan has all the workers, and adds large tallies up faster.
@@ -202,8 +221,37 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
   if (!TH_TRY(reading.add_up())) return Again::after_the_disk;
-  return conclude_and_keep(reading, place,
-                           keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
+  if (!lacks && !is_large) note_edges(setup, subject.key.filters, reading.plans(), is_coarse);
+  return end(reading, place, keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
+}
+
+std::shared_ptr<TableSums> SumRunner::sums_of(const Setup& setup, std::size_t shard) {
+  return shelf_.open({setup.order.targets.partitions[setup.shards[shard].position], setup.job.inputs[0].table});
+}
+
+// A family that has become fine may still have blocks without steps. No step is so long as to leave such an edge.
+void SumRunner::note_edges(const Setup& setup, const Digest& filters, std::span<const WindowPlan> plans,
+                           bool is_coarse) {
+  const std::uint32_t least_rows = env_.limits.block_rows / (is_coarse ? 256 : 8);
+  for (std::size_t shard = 0; shard < plans.size(); ++shard) {
+    if (plans[shard].scanned_rows <= least_rows) continue;
+    const std::shared_ptr<TableSums> sums = sums_of(setup, shard);
+    for (const WindowPlan::Edge& edge : plans[shard].edges) {
+      const rows::BlockSummary& block = edge.block->summary();
+      if (edge.rows.size() > least_rows) sums->cuts().note({block.sum, filters}, edge.rows.size(), block.rows);
+    }
+  }
+}
+
+// A coarse family has no extracts, so to open a bucket reads all blocks of the window.
+void SumRunner::note_opened(const Setup& setup, const Subject& subject) {
+  for (std::size_t shard = 0; shard < setup.shards.size(); ++shard) {
+    const std::shared_ptr<TableSums> sums = sums_of(setup, shard);
+    for (const rows::Segment& block : setup.shards[shard].version->find(setup.job.inputs[0].table)->layout->segments) {
+      if (block.order.overlaps(subject.window))
+        sums->cuts().note({block.block->summary().sum, subject.key.filters}, block.rows, block.rows);
+    }
+  }
 }
 
 Result<SumRunner::Verdict> SumRunner::conclude_and_keep(Reading& reading, const KeptWindows::Place& place,
@@ -254,24 +302,19 @@ Duration SumRunner::disk_delay() {
   return {};
 }
 
-// A few orders scan, and are on time. If all did, the sums would get no core and all would be late for minutes.
 void SumRunner::scan_or_wait(std::unique_ptr<Pending> pending) {
-  const Instant now = env_.loop.now();
-  if (2 * (unmade_scans_.use_count() - 1) >= env_.executor.width(Pool::scan) || now < scans_rest_until_) {
-    TH_PROBE("sums.order_waited");
-    ++waiting_;
-    const Duration pause = std::clamp<Duration>(pending->setup.deadline - now, 0us, kWaitForTheMaking);
-    env_.loop.start_timer(pause, [this] { --waiting_; });
-    return submit_after(pause, std::move(pending));
-  }
-  pending->may_scan = true;
-  pending->done = [this, place = unmade_scans_, done = std::move(pending->done)](OrderRun::Outcome outcome) mutable {
-    place.reset();
-    if (waiting_ > 0)
-      scans_rest_until_ = env_.loop.now() + kRestForEachScan * outcome.worked / env_.executor.width(Pool::scan);
-    done(std::move(outcome));
-  };
-  submit(std::move(pending));
+  const MakingQueue::Wait wait = pending->wait;
+  making_queue_.add(wait, [this, pending = std::move(pending)](MakingQueue::Place place) mutable {
+    if (place) {
+      pending->may_scan = true;
+      pending->done = [this, place = std::move(place),
+                       done = std::move(pending->done)](OrderRun::Outcome outcome) mutable {
+        making_queue_.end_scan(std::move(place), outcome.worked);
+        done(std::move(outcome));
+      };
+    }
+    submit(std::move(pending));
+  });
 }
 
 void SumRunner::submit_after(Duration pause, std::unique_ptr<Pending> pending) {

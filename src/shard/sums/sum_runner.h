@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "shard/sums/making_queue.h"
 #include "shard/sums/menu_demand.h"
 #include "shard/sums/reading.h"
 #include "shard/sums/shelf.h"
@@ -44,6 +45,7 @@ class SumRunner {
     bool has_tried_shortcut = false;
     int parkings = 0;
     bool may_scan = false;  // The blocks whose sums are being made.
+    MakingQueue::Wait wait;
     Duration worked{};
     Duration parked{};
     Instant tried_at;
@@ -58,6 +60,9 @@ class SumRunner {
   Result<Verdict> read(Pending& pending);
   Result<Verdict> conclude_and_keep(Reading& reading, const KeptWindows::Place& place,
                                     std::unique_ptr<KeptWindow> kept);
+  std::shared_ptr<TableSums> sums_of(const Setup& setup, std::size_t shard);
+  void note_edges(const Setup& setup, const Digest& filters, std::span<const WindowPlan> plans, bool is_coarse);
+  void note_opened(const Setup& setup, const Subject& subject);
   void conclude(std::unique_ptr<Pending> pending, Verdict verdict);
   void scan_or_wait(std::unique_ptr<Pending> pending);
   void submit_after(Duration pause, std::unique_ptr<Pending> pending);
@@ -68,9 +73,7 @@ class SumRunner {
   Shelf shelf_;
   Demand* demand_ = nullptr;
   GetMenu menu_;
-  const std::shared_ptr<const void> unmade_scans_ = std::make_shared<char>();  // Each order that may_scan has a copy.
-  unsigned waiting_ = 0;                                                       // For the making.
-  Instant scans_rest_until_;
+  MakingQueue making_queue_{env_, shelf_};
   std::deque<std::weak_ptr<const Instant>> parked_;  // Oldest first.
   prometheus::Counter& orders_;
   prometheus::Counter& moves_;

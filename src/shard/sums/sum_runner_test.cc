@@ -412,6 +412,69 @@ TEST(SumRunner, AnOrderThatWasNearlyLeftToARunningTallyKeepsItsRanks) {
   EXPECT_GT(summed, 0);
 }
 
+// Each new threshold starts from an earlier one, which may itself have done so, and is refined where windows cut.
+TEST(SumRunner, EditedThresholdsAgreeWithAScanThroughEveryChange) {
+  constexpr std::array kEdited{"/totals", "/sums", "/highs", "/mixed", "/by-row", "/names", "/labels", "/spenders"};
+  int orders = 0;
+  int summed = 0;
+  for (std::uint64_t seed = 0; seed < 2 * kEdited.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
+    const char* const route = kEdited[seed % kEdited.size()];
+    host.load(2000);
+    if (seed >= kEdited.size() || seed % kEdited.size() > 2) host.watch_tops();
+    host.list(job_for(route, ""));
+    host.keep();
+    std::vector<std::string> filters;
+    for (int round = 0; round < 8; ++round) {
+      const std::string edited = fmt::format(R"(,"{}":{})", seed % 2 == 0 ? "least" : "most", host.below(25) - 3);
+      if (!contains(filters, edited)) host.list(job_for(route, filters.emplace_back(edited)), /*is_coarse=*/true);
+      if (round == 6) host.make_coarse(false);
+      const std::int64_t usual_from = host.below(host.clock());
+      for (int call = 0; call < 4; ++call, ++orders) {
+        host.keep(host.random().chance(0.7) ? INT_MAX : static_cast<int>(host.below(6)));
+        if (call == 1) change_something(host);
+        const std::int64_t from = call < 3 ? usual_from : host.below(host.clock()) - 400;
+        const std::string cuts = window(from, from + host.below(host.clock()));
+        summed += host.expect_same(job_for(route, cuts + (call < 3 ? edited : host.random().pick(filters)))) ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(summed, orders / 2);
+  for (const char* probe : {"sums.started_from_stored", "sums.rows_picked", "sums.block_refined"})
+    EXPECT_GT(probe_counts()[probe], 100U) << probe;
+}
+
+TEST(SumRunner, ACoarseFamilyGetsStepsWhereWindowsKeepEnding) {
+  SummingHost host(1, 4096);
+  host.load(60'000, 0);
+  const Job job = job_for("/totals", window(10'000, 45'000) + R"(,"least":5)");
+  host.list(job, /*is_coarse=*/true);
+  host.keep();
+  const std::size_t files = host.files().size();
+  const std::uint64_t first_rows = host.expect_same(job).value();
+  for (int call = 0; call < 30; ++call) host.expect_same(job);
+  host.keep();
+  EXPECT_LT(host.expect_same(job).value(), first_rows / 4);
+  EXPECT_LE(host.files().size(), files + 2 * kPartitions);
+}
+
+TEST(SumRunner, ANewFilterIsMadeBeforeTheStepsOfAnEarlierOne) {
+  SummingHost host(1, 256);
+  host.load(12'000, 0);
+  host.list(job_for("/totals", R"(,"least":5)"), /*is_coarse=*/true);
+  host.keep();
+  host.make_coarse(false);
+  const Job job = job_for("/totals", R"(,"least":7)");
+  host.list(job, /*is_coarse=*/true);
+  const auto index = [&] { return host.shelf().open({PartitionId(0), kTable})->index(); };
+  const std::size_t blocks = index()->at(Index::Level::block).size();
+  while (index()->complete.size() < 2) host.keep(1);
+  EXPECT_EQ(index()->at(Index::Level::block).size(), blocks);
+  host.keep();
+  EXPECT_GT(index()->at(Index::Level::block).size(), blocks);
+}
+
 TEST(SumRunner, ATopInACompositeOrderIsSummedWhole) {
   SummingHost host(1, 256);
   host.load(6000, 0);

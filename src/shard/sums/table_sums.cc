@@ -20,9 +20,13 @@ constexpr std::string_view kIndexName = "index";
 constexpr std::string_view kSuffix = ".sums";
 // These take a block some tens of milliseconds.
 constexpr std::size_t kMostFamiliesAtOnce = 128;
+// A step's own work is a fifth of a pass over a block for one filter, so it takes several.
+constexpr std::size_t kPassingSeriesOfAStep = 16;
 // A restart loses the making of at most this many nodes.
 constexpr std::uint32_t kMostUnsaved = 128;
 constexpr std::size_t kMostCachedFiles = 64;
+// The refined blocks take at most the disk of so many filters that are not coarse.
+constexpr std::size_t kRefinedForEachBlock = 16;
 constexpr Duration kBetweenSmallBlocks = 500ms;
 
 // The scrub rewrites a block or two a second, and the crown and the index of a large table have tens of megabytes.
@@ -186,8 +190,12 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   if (!version.layout->segments.empty()) cache_ = version.layout->segments[0].block->home()->cache;
   if (cache_ && counters_.images.are_too_large(*cache_)) start_over();
   forget_coming(*version.layout, wish.purges);
-  if (std::exchange(state_, state) != state) start_over();
-  if (is_done_ && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges))) return Progress{true};
+  if (std::exchange(state_, state) != state) {
+    start_over();
+    note_coarse(recipes);
+  }
+  if (is_done_ && !cuts_.has_wanted() && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges)))
+    return Progress{true};
   Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
   agenda.resume_at(resumed_at_);
   if (has_quick_) agenda.add_large();
@@ -201,8 +209,20 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   return progress;
 }
 
+void TableSums::note_coarse(std::span<const Recipe> recipes) {
+  absl::btree_set<std::uint64_t> coarse;
+  for (const Recipe& recipe : recipes) {
+    if (recipe.is_coarse()) coarse.insert(coarse.end(), recipe.id);
+  }
+  if (coarse == index()->coarse) return;
+  Index next = *index();
+  next.coarse = std::move(coarse);
+  publish(std::move(next));
+}
+
 void TableSums::start_over() {
-  is_done_ = has_quick_ = false;
+  is_done_ = has_quick_ = makes_covered_ = false;
+  first_covered_.reset();
   made_entries_ = 0;
   resumed_at_ = last_stretch_;
 }
@@ -218,7 +238,12 @@ const Agenda::Entry* TableSums::next_entry(const Agenda& agenda, std::span<const
   const std::shared_ptr<const Index> known = index();
   const auto has_all = [&](const Agenda::Entry& entry) { return Agenda::lacking(*known, entry, recipes, 1).empty(); };
   const std::span<const Agenda::Entry> entries = agenda.entries();
-  while (made_entries_ < entries.size() && has_all(entries[made_entries_])) ++made_entries_;
+  for (; made_entries_ < entries.size(); ++made_entries_) {
+    const Agenda::Entry& entry = entries[made_entries_];
+    if (has_all(entry)) continue;
+    if (makes_covered_ || !Agenda::is_covered(*known, entry, Agenda::lacking(*known, entry, recipes, SIZE_MAX))) break;
+    first_covered_ = first_covered_.value_or(made_entries_);
+  }
   if (made_entries_ >= entries.size()) return nullptr;
   const Agenda::Entry& next = entries[made_entries_];
   // Beside the old crown, a new stretch costs a window two more records.
@@ -228,30 +253,45 @@ const Agenda::Entry* TableSums::next_entry(const Agenda& agenda, std::span<const
 
 Result<TableSums::Progress> TableSums::take_step(const Agenda& agenda, std::span<const Recipe> recipes,
                                                  const rows::Layout& layout, const Wish& wish) {
+  // It has already cost the calls more than it takes.
+  if (const auto cut = cuts_.take_wanted(kRefinedForEachBlock * agenda.entries().size())) {
+    TH_TRY(refine(*cut, agenda, recipes, layout, wish.is_led));
+    return Progress{.is_slow = has_quick_ && !cuts_.has_wanted()};
+  }
   const bool is_first = made_entries_ == 0;
   put_off_until_.reset();
   std::vector<Recipe> due;
   std::ranges::copy_if(recipes, std::back_inserter(due), [&](const Recipe& it) { return has_quick_ || !it.is_slow; });
   const Agenda::Entry* const next = next_entry(agenda, due, wish);
+  if (next == nullptr && first_covered_) {
+    TH_PROBE("sums.covered_blocks_made_last");
+    makes_covered_ = true;
+    made_entries_ = *std::exchange(first_covered_, std::nullopt);
+    complete(due);
+    return Progress();
+  }
   if (next == nullptr && !has_quick_ &&
       (due.size() < recipes.size() || std::ranges::any_of(due, &Recipe::makes_large))) {
-    has_quick_ = true;
+    has_quick_ = makes_covered_ = true;
     made_entries_ = 0;
     complete(due);
     return Progress{.is_slow = true};
   }
   const auto is_coming = [this](std::uint64_t block) { return coming_.contains(block); };
-  if (std::optional<Index> pruned =
-          is_first || next == nullptr ? agenda.prune(*index(), recipes, is_coming, /*finally=*/!next && !put_off_until_)
-                                      : std::nullopt) {
+  if (std::optional<Index> pruned = is_first || next == nullptr ? agenda.prune(*index(), recipes, cuts_, is_coming,
+                                                                               /*finally=*/!next && !put_off_until_)
+                                                                : std::nullopt) {
     if (pruned->files() != index()->files() || pruned->complete != index()->complete) ++unsaved_;
     publish(*std::move(pruned));
   }
   if (next != nullptr && unsaved_ < kMostUnsaved) {
     const std::vector<Recipe> batch = batch_for(*index(), *next, due);
-    TH_TRY(make(*next, std::span(batch).first(has_quick_ ? 1 : batch.size()), layout, wish.is_led));
+    TH_TRY(make(*next, std::span(batch).first(has_quick_ ? 1 : batch.size()), recipes, layout, wish.is_led));
     forget_pages(/*below=*/next->level);
-    if (wish.is_led) counters_.made_at = env_.loop.now();
+    if (wish.is_led) {
+      counters_.made_at = env_.loop.now();
+      ++counters_.led_steps;
+    }
     if (next->block != nullptr && !wish.is_led) next->block->pass_by();
     return Progress{.is_slow = has_quick_};
   }
@@ -275,6 +315,7 @@ bool TableSums::complete(std::span<const Recipe> recipes) {
   Index completed = *known;
   for (const Recipe& recipe : recipes) completed.complete.insert(recipe.id);
   publish(std::move(completed));
+  ++counters_.completions;
   ++unsaved_;
   return true;
 }
@@ -289,19 +330,42 @@ void TableSums::forget_pages(std::optional<Level> below) {
   });
 }
 
-Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout,
-                         bool is_led) {
+Result<> TableSums::refine(const Cuts::Cut& cut, const Agenda& agenda, std::span<const Recipe> recipes,
+                           const rows::Layout& layout, bool is_led) {
+  const auto entry = std::ranges::find(agenda.entries(), cut.block, &Agenda::Entry::name);
+  if (entry == agenda.entries().end() || entry->block == nullptr) return {};
+  const std::shared_ptr<const Index> known = index();
+  const Node* const node = known->find(Level::block, cut.block);
+  std::vector<Recipe> refined;
+  for (const Recipe& recipe : recipes) {
+    const Series* const old = node != nullptr ? node->find(recipe.id) : nullptr;
+    if (recipe.family->item->key.filters == cut.filters && !recipe.is_large && !recipe.is_slow &&
+        (old == nullptr || old->place.members == 1) && Agenda::pays(*entry, recipe))
+      refined.emplace_back(recipe).is_refined = true;
+  }
+  if (refined.empty()) return {};
+  TH_PROBE("sums.block_refined");
+  return make(*entry, std::span(refined).first(std::min(refined.size(), kMostFamiliesAtOnce)), {}, layout, is_led);
+}
+
+Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> recipes, std::span<const Recipe> all,
+                         const rows::Layout& layout, bool is_led) {
   const Instant began = env_.loop.now();
   const std::shared_ptr<const Index> known = index();
   Above above{.name = entry.name, .names = entry.members, .replaced = known->rival(entry.level, entry.members)};
   for (const std::uint64_t name : entry.members)
     above.members.push_back(known->find(entry.level == Level::crown ? Level::stretch : Level::block, name));
   if (entry.level == Level::stretch) above.layout = &layout;
-  if (above.layout != nullptr &&
-      std::ranges::any_of(recipes, [](const Recipe& each) { return each.family->is_coarse; })) {
+  if (above.layout != nullptr && std::ranges::any_of(recipes, &Recipe::is_coarse)) {
     last_stretch_ = entry.name;
-    if (TH_TRY(passing_.make_next(env_.limits, above, recipes))) {
-      counters_.blocks_made.Increment();
+    const std::size_t most_blocks = std::max<std::size_t>(kPassingSeriesOfAStep / recipes.size(), 1);
+    std::size_t blocks = 0;
+    while (blocks < most_blocks &&
+           TH_TRY(passing_.make_next(env_.limits, above, known->find(entry.level, entry.name), recipes, all)))
+      ++blocks;
+    if (blocks > 0) {
+      counters_.blocks_made.Increment(static_cast<double>(blocks));
+      if (is_led) counters_.led_steps += blocks - 1;
       counters_.making_s.Increment(std::chrono::duration<double>(env_.loop.now() - began).count());
       return {};
     }

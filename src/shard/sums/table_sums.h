@@ -40,8 +40,10 @@ struct Counters {
 
   prometheus::Counter& blocks_made;
   prometheus::Counter& making_s;
-  std::atomic<Instant> made_at;           // When the latest series of a led partition were.
-  std::atomic<std::uint64_t> damage = 0;  // Rises when an order has met a damaged file.
+  std::atomic<Instant> made_at;                // When the latest series of a led partition were.
+  std::atomic<std::uint64_t> led_steps = 0;    // That have made such series.
+  std::atomic<std::uint64_t> completions = 0;  // Of some families in some replica.
+  std::atomic<std::uint64_t> damage = 0;       // Rises when an order has met a damaged file.
   Images images;
   SlowFunctions slow;
 };
@@ -81,6 +83,8 @@ class TableSums {
   Result<std::shared_ptr<const Cover>> cover(const rows::TableVersion& version, std::span<const ColumnId> columns,
                                              rows::Misses& misses);
   std::shared_ptr<const Index> index() const;
+  // Once it has a wanted one, advance() has more to do.
+  Cuts& cuts() { return cuts_; }
   std::uint64_t size_bytes() const { return size_bytes_; }
 
  private:
@@ -98,7 +102,11 @@ class TableSums {
   const Agenda::Entry* next_entry(const Agenda& agenda, std::span<const Recipe> recipes, const Wish& wish);
   Result<Progress> take_step(const Agenda& agenda, std::span<const Recipe> recipes, const rows::Layout& layout,
                              const Wish& wish);
-  Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, const rows::Layout& layout, bool is_led);
+  void note_coarse(std::span<const Recipe> recipes);
+  Result<> refine(const Cuts::Cut& cut, const Agenda& agenda, std::span<const Recipe> recipes,
+                  const rows::Layout& layout, bool is_led);
+  Result<> make(const Agenda::Entry& entry, std::span<const Recipe> recipes, std::span<const Recipe> all,
+                const rows::Layout& layout, bool is_led);
   // Of all levels if none is given.
   void forget_pages(std::optional<Index::Level> below);
   Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, const Agenda::Entry& entry, bool is_led);
@@ -112,6 +120,7 @@ class TableSums {
   const std::string folder_;
   const Lags lags_;
   Changes changes_;
+  Cuts cuts_;
   std::atomic<std::uint64_t> size_bytes_ = 0;
   std::once_flag loaded_;
 
@@ -120,10 +129,12 @@ class TableSums {
   std::vector<std::pair<Index::Level, std::shared_ptr<File>>> cached_;  // Written as a follower, and still open.
   Images::Cache cache_;                                                 // Once a version has had a block.
   std::uint64_t last_number_ = 0;
-  std::uint32_t unsaved_ = 0;     // Changes that the index on the disk lacks.
-  std::uint64_t state_ = 0;       // A hash of all that the last step depended on. The next four are for it.
-  std::size_t made_entries_ = 0;  // The first of the agenda, which lack nothing.
-  bool has_quick_ = false;        // Then only slow functions and large series lack any, and the last counts for those.
+  std::uint32_t unsaved_ = 0;                 // Changes that the index on the disk lacks.
+  std::uint64_t state_ = 0;                   // A hash of all that the last step depended on. The next six are for it.
+  std::size_t made_entries_ = 0;              // The first of the agenda, which lack nothing,
+  std::optional<std::size_t> first_covered_;  // or only what Agenda::is_covered(), from this one on.
+  bool makes_covered_ = false;                // All others have been made.
+  bool has_quick_ = false;  // Then only slow functions and large series lack any, and the last counts for those.
   bool is_done_ = false;
   // A long menu gains items all the time, so its making goes round and does not start from the newest stretch again.
   std::uint64_t resumed_at_ = 0;

@@ -1,0 +1,41 @@
+#include "shard/sums/cuts.h"
+
+namespace th::sums {
+namespace {
+
+// A pass runs several functions, and writes a file.
+constexpr std::uint32_t kScansWorthAPass = 2;
+constexpr std::size_t kMostCounted = 8192;
+constexpr std::size_t kMostWanted = 256;
+
+}  // namespace
+
+void Cuts::note(const Cut& cut, std::uint32_t rows, std::uint32_t block_rows) {
+  const std::lock_guard lock(mutex_);
+  if (chosen_.contains(cut) || wanted_.size() == kMostWanted) return;
+  if (read_rows_.size() == kMostCounted) read_rows_.clear();
+  if ((read_rows_[cut] += rows) < kScansWorthAPass * block_rows) return;
+  read_rows_.erase(cut);
+  chosen_.insert(wanted_.emplace_back(cut));
+}
+
+bool Cuts::has_wanted() const {
+  const std::lock_guard lock(mutex_);
+  return !wanted_.empty();
+}
+
+std::optional<Cuts::Cut> Cuts::take_wanted(std::size_t most_refined) {
+  const std::lock_guard lock(mutex_);
+  if (wanted_.empty()) return std::nullopt;
+  for (; !refined_.empty() && refined_.size() >= most_refined; refined_.pop_front()) chosen_.erase(refined_.front());
+  refined_.push_back(wanted_.front());
+  wanted_.pop_front();
+  return refined_.back();
+}
+
+bool Cuts::is_refined(const Cut& cut) const {
+  const std::lock_guard lock(mutex_);
+  return chosen_.contains(cut);
+}
+
+}  // namespace th::sums
