@@ -177,6 +177,7 @@ struct AdvanceStandby {
 
 struct AskPromotion {
   bool awaits_primary = false;
+  Since<4, bool> is_planned;
 };
 
 // In the primary.
