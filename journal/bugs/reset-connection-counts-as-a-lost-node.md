@@ -1,6 +1,6 @@
 # A reset connection and one crash end a statement as if it had ended two nodes
 
-**Status:** Open.
+**Status:** Fixed in 0.10.0, from `upgrade finish` on.
 
 **Found by:** the checker of the promises. It came with [the bound on forwarding](call-ends-its-coordinators-in-turn.md).
 
@@ -8,8 +8,10 @@
 
 **Cause:** Every reset of a connection counts as the end of that node.
 
-**Fix:** None yet. A node that is heard again in the same process should leave the trail.
+**Fix:** Once two connections have broken under a call, its node asks both peers for how long they have run. One that ran all the time does not count. The call waits for the answers, and a single break asks nothing.
 
-**Test:** None yet.
+**Test:** `Forwarded.*OnlyLosesItsConnectionsIsNotLost` in the simulator.
 
-**What failed:** Not tried. The bound stays, since a statement that ends a majority is worse.
+**Cost:** One message of level 4. A call that meets two breaks waits for a round trip, and 500 ms at most.
+
+**What failed:** A peer that gives no answer in that time still counts, even if it is only paused or cut off. It may as well be starting again, or its machine may be down, and a statement that ends a majority is worse than one that must be sent again.

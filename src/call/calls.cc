@@ -87,11 +87,12 @@ Calls::Calls(Env& env, Bus& bus, Cluster& cluster, Artifacts& artifacts, Coordin
       router_(cluster.router()),
       artifacts_(artifacts),
       coordinator_(coordinator),
-      breaks_(env.loop, bus),
+      breaks_(env, bus),
       admission_(env, std::bind_front(&Calls::on_decision, this)),
       repeats_(env.loop, [this](std::vector<Repeats::Mark> marks) { tell_coordinators({std::move(marks)}); }),
       bodies_(env.limits.bodies_in_flight_bytes / 2),
       watch_timer_(env.loop) {
+  Breaks::serve(env.loop, bus);
   bus.on<CallWaits>([this](NodeId /*from*/, const CallWaits& waits) {
     const auto found = pending_.find(waits.forwarding.number);
     const auto* const call = found != pending_.end() ? std::get_if<StartCall>(&found->second.message.wish) : nullptr;
@@ -250,13 +251,15 @@ void Calls::forward(Number number, Pending& pending) {
     pending.is_free = false;
   }
   const Way way = router_.way(pending.message.group);
-  pending.latest_try.at = env_.loop.now();
+  const Instant now = env_.loop.now();
   pending.may_linger |= pending.tries > 0;
   if (std::holds_alternative<StartCall>(pending.message.wish)) {
-    if (Result<> goes_on = pending.trail.check(breaks_); !goes_on)
-      return finish(number, unstarted(pending.message.group, std::move(goes_on).error(), pending.route));
-    pending.trail.add(way.to, pending.latest_try.at);
+    Result<bool> goes_on = pending.trail.may_go_on(breaks_);
+    if (!goes_on) return finish(number, unstarted(pending.message.group, std::move(goes_on).error(), pending.route));
+    if (!*goes_on) return;  // review_tries() comes back to it.
+    pending.trail.add(way.to, now);
   }
+  pending.latest_try.at = now;
   if (pending.asked.to && pending.asked.to != way.to) abandon_tries(pending);
   // On a slow link the way may change faster than any reply arrives.
   if (pending.earlier_ticket == 0) std::swap(pending.earlier_ticket, pending.ticket);

@@ -215,6 +215,9 @@ void Scatter::ask_again_later(std::span<const PartitionId> partitions, NodeId fa
 bool Scatter::awaits_new_leaders() const { return !plan_.targets.keys && router_.leaders_are_changing(); }
 
 void Scatter::ask_waiting() {
+  const Result<bool> goes_on = may_ask_again();
+  if (!goes_on) return done_(std::unexpected(goes_on.error()));
+  if (!*goes_on) return retry_timer_.start(kRetryStep, [this] { ask_waiting(); });
   if (awaits_new_leaders()) {
     TH_PROBE("call_awaited_new_leaders");
     return retry_timer_.start(kRetryStep, [this] { ask_waiting(); });
@@ -236,23 +239,31 @@ bool Scatter::has_moved(std::uint32_t tag) const {
 }
 
 // For the partitions that an order has not brought.
-Result<> Scatter::note_loss(const Part& part) {
+void Scatter::note_loss(const Part& part) {
   trails_.resize(partitions().size());
   for (std::size_t at = 0, leg = 0; at < part.partitions.size(); ++at) {
     if (leg < part.legs.size() && at == part.legs[leg].end) ++leg;
     if (gate_.filled(part.partitions[at])) continue;
     Trail& trail = trails_[position_of(part.partitions[at])];
     trail.add(part.legs.empty() ? part.host : part.legs[leg].host, part.asked);
-    TH_TRY(trail.check(waves_.breaks()));
   }
-  return {};
+}
+
+Result<bool> Scatter::may_ask_again() {
+  trails_.resize(partitions().size());
+  for (const std::vector<std::uint32_t>& positions : waiting_) {
+    for (const std::uint32_t position : positions) {
+      if (!TH_TRY(trails_[position].may_go_on(waves_.breaks()))) return false;
+    }
+  }
+  return true;
 }
 
 void Scatter::on_lost(std::uint32_t tag) {
   Part& part = parts_[tag];
   if (!part.legs.empty()) TH_PROBE("relay.lost");
   part.ask = {};
-  if (Result<> goes_on = note_loss(part); !goes_on) return done_(std::move(goes_on));
+  note_loss(part);
   // The whole cell may be cut off, and its members are too many to be tried as relays in turn.
   for (std::size_t leg = 0; leg < part.legs.size(); ++leg)
     router_.doubt(group_of(part.partitions[leg_begin(part.legs, leg)]));
@@ -269,7 +280,7 @@ void Scatter::on_report(std::uint32_t tag, Report report) {
   if (kept && !part.report) waves_.release({part.host, kept});
   if (!taken) return done_(std::move(taken));
   if (!part.report || part.report->covered.size() < part.partitions.size()) {
-    if (Result<> goes_on = note_loss(part); !goes_on) return done_(std::move(goes_on));
+    note_loss(part);
     ask_for_rest(part);
   }
   if (part.report && gate_.complete()) done_({});

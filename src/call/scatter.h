@@ -92,7 +92,8 @@ class Scatter final : Waves::Asker {
   NodeId preferred_leader(PartitionId partition) const;
   bool awaits_new_leaders() const;
   std::uint32_t position_of(PartitionId partition) const;
-  Result<> note_loss(const Part& part);
+  void note_loss(const Part& part);
+  Result<bool> may_ask_again();
   void ask_waiting();
   void ask_for_rest(const Part& part);
   void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer);

@@ -35,7 +35,7 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       bus_(bus),
       router_(cluster.router()),
       proposer_(cluster.proposer()),
-      breaks_(env.loop, bus),
+      breaks_(env, bus),
       paths_(env.limits, env.self, env.loop.random()),
       witnesses_(env,
                  [this](Report report, bool passed) {

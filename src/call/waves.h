@@ -59,7 +59,7 @@ class Waves {
 
   Paths& paths() { return paths_; }
   Router& router() { return router_; }
-  const Breaks& breaks() const { return breaks_; }
+  Breaks& breaks() { return breaks_; }
   // For other coordinators.
   void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 

@@ -7,15 +7,27 @@ namespace {
 
 class Forwarded : public Script {
  protected:
-  // Ends each node that `victim_of` names, up to so many, and starts it again a second later. Returns how many.
-  int end_nodes(const Expected& reply, int most, const std::function<NodeId(const fake::Packet&)>& victim_of) {
+  // Ends each node that `victim_of` names, up to so many, and starts it again a second later. Returns how many. The
+  // next only loses its connections, if `then_resets`.
+  int end_nodes(const Expected& reply, int most, const std::function<NodeId(const fake::Packet&)>& victim_of,
+                bool then_resets = false) {
     int deaths = 0;
+    NodeId last;
     std::set<NodeId> down;
     drop("poison", [&](const fake::Packet& packet) {
       const NodeId victim = victim_of(packet);
       if (!victim || down.contains(victim)) return static_cast<bool>(victim);
-      if (deaths == most) return false;
+      if (deaths == most) {
+        if (victim == last || !std::exchange(then_resets, false)) return false;
+        world.after(5ms, [this, victim] {
+          for (const NodeId other : bed.nodes()) {
+            if (other != victim) net.reset(other, victim);
+          }
+        });
+        return true;
+      }
       ++deaths;
+      last = victim;
       down.insert(victim);
       world.after(5ms, [this, victim] { bed.host(victim).crash(); });
       world.after(1s, [this, &down, victim] {
@@ -26,6 +38,7 @@ class Forwarded : public Script {
     });
     EXPECT_TRUE(world.run_until([&] { return reply->has_value() && down.empty(); }, 60s));
     lift("poison");
+    EXPECT_FALSE(then_resets);
     return deaths;
   }
 
@@ -67,6 +80,18 @@ TEST_P(Forwarded, AStatementOutlastsOneCoordinator) {
 TEST_P(Forwarded, AStatementOutlastsOneHost) {
   const Expected reply = count_one_account(kGateway);
   EXPECT_EQ(end_nodes(reply, 1, host_of), 1);
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+TEST_P(Forwarded, ACoordinatorThatOnlyLosesItsConnectionsIsNotLost) {
+  const Expected reply = count_one_account(NodeId(5));
+  EXPECT_EQ(end_nodes(reply, 1, coordinator_of, /*then_resets=*/true), 1);
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+TEST_P(Forwarded, AHostThatOnlyLosesItsConnectionsIsNotLost) {
+  const Expected reply = count_one_account(kGateway);
+  EXPECT_EQ(end_nodes(reply, 1, host_of, /*then_resets=*/true), 1);
   EXPECT_THAT(await(reply), HasStatus(200));
 }
 
