@@ -43,11 +43,11 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
-- [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
-- [A reset connection and one crash end a statement as if it had ended two nodes](reset-connection-counts-as-a-lost-node.md)
+- [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
+- [Small writes outrun an archive, and leave times that cannot be restored](small-writes-outrun-the-archive.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 
 ## Fixed in part
@@ -65,10 +65,8 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A negative `long` is stopped as an overflow, and a cast of a large `size_t` is still negative](negative-long-is-stopped.md)
-- [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [A follower that stopped for good left a transaction in some partitions only](stopped-follower-leaves-a-cut-batch.md)
 - [A new row with a once deleted key was left out after `TRUNCATE`](truncated-source-lacks-a-deleted-key.md)
 
@@ -215,6 +213,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A cursor outlasted a revocation](cursor-outlasts-a-revocation.md)
 - [A cursor took a later zone](cursor-takes-a-later-zone.md)
 - [While a correction was cut, other commands did not know of its old rows](cut-correction-orphans-old-rows.md)
+- [A `declare-lost` that is cut short closes no table and holds no expiry](cut-declaration-closes-no-table.md)
 - [An export with a truncated file loads with status 0](cut-export-is-loaded.md)
 - [Finishing the killed first load of a keyed file brought erased rows back](cut-keyed-load-revives-erased-rows.md)
 - [In some large clusters, one cut link to the catalog's leader still gets a running node given up for dead](cut-link-evicts-a-node-of-a-large-cluster.md)
@@ -266,6 +265,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Descriptions of prepared statements filled a node](descriptions-fill-a-node.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
+- [After a stall of its disk, an archive leaves some seconds undated](disk-stall-leaves-an-archive-undated.md)
 - [A division by `-0.0` gave the infinity of the other sign](division-by-a-negative-zero.md)
 - [One zero divisor made a total null](division-by-zero-gives-null.md)
 - [Uses of the SDK that its page describes failed](documented-sdk-uses-fail.md)
@@ -690,6 +690,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
+- [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [A percentile got 500 beside a key that is a float](percentile-by-a-float-gets-500.md)
 - [A percentile's fraction was rounded to nine digits](percentile-fraction-is-rounded.md)
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
@@ -699,6 +700,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A plain count in an envelope is shifted by the zone](plain-count-is-shifted.md)
 - [A plain row with `op` and `source` emptied the table](plain-row-is-taken-for-a-truncation.md)
 - [A planned switch expires rows whose retention nobody has confirmed](planned-switch-expires-unconfirmed-rows.md)
+- [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
 - [The console and `Server-Timing` named the largest partition as the busiest](pooled-time-names-the-largest-partition.md)
 - [The lag was near zero while PostgreSQL worked through a backlog](postgres-lag-ignores-a-backlog.md)
@@ -765,6 +767,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A rebuilt node could lead before it was ready](rebuilt-node-leads-before-it-is-ready.md)
 - [A retention that is recalled from the partitions after a rescue is not held](recalled-retention-is-not-held.md)
 - [A receipt named the largest partition as the slowest](receipt-names-the-largest-partition.md)
+- [A table that comes back as `recovered_ID` expires by its partitions' retention](recovered-table-expires.md)
 - [Recovering a forgotten table erases the rows of its partitions that survived whole](recovery-erases-the-newer-generation.md)
 - [WITH RECURSIVE could not multiply a numeric](recursion-cannot-multiply-a-decimal.md)
 - [A recursion that carried a quotient was refused](recursion-of-a-quotient-is-refused.md)
@@ -863,6 +866,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A write that was sent again after a restore ran under a later `version_by`, or later columns](resent-write-runs-under-a-later-version-by.md)
 - [Writes that were sent again after a restore took back an update](resent-writes-meet-a-later-state.md)
 - [After the restore of a backup of b4b186c, keyed writes that are sent again undo later ones](resent-writes-undo-later-ones-after-an-old-backup.md)
+- [A reset connection and one crash end a statement as if it had ended two nodes](reset-connection-counts-as-a-lost-node.md)
 - [Two restarts within a truncation erased another source's rows](restart-in-a-truncation-erases-a-loaded-file.md)
 - [A restart of PostgreSQL asks for a new copy because of an old reject](restart-stops-for-an-old-reject.md)
 - [A restart beside a stopped node made a fast clock the agreed one](restart-tips-the-archive-to-a-fast-clock.md)
@@ -1013,6 +1017,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Steady writes on a starved node kept a purge from ending](steady-writes-starve-a-purge.md)
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
+- [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [`DELETE /v1/archive` stopped an archive that lacked confirmed writes](stop-over-http-does-not-wait.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)

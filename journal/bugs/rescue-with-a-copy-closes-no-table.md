@@ -15,4 +15,4 @@
 **Cost:** A power cut that costs one disk of three now closes the tables too, as it already ended the tokens: nobody can tell it from an old copy. So does a declaration while another disk of the same group is silent.
 
 **What failed:** The note was first only in memory. The tester of the fixes of swaps crashed the node between the news and the record, and the repeat closed nothing.
-Still left: a command that is cut short and never repeated closes nothing, rows may expire until the repeat, and at level 3 only the old rule holds.
+A command that is never repeated has [an entry of its own](cut-declaration-closes-no-table.md). At level 3 only the old rule holds.

@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/generations.h"
+#include "catalog/restore.h"
 #include "catalog/staging.h"
 
 namespace th {
@@ -196,6 +197,7 @@ Result<> run(Catalog& catalog, const Govern& govern) {
   for (const std::uint64_t intent : govern.abandoned) catalog.intents.erase(intent);
   drop_stages_if(catalog, [&](const StagedTable& stage) { return contains(*govern.lapsed_stages, stage.table.id); });
   if (govern.may_have_forgotten) catalog.disowns_forgotten_tables = false;
+  if (*govern.holds_expiry) catalog.held_tables.set(catalog.level, tables_with_retention(catalog));
   if (govern.lease) catalog.lease = *govern.lease;
   for (const auto& [node, state] : govern.states) set_state(catalog, node, state);
   if (govern.time_us) catalog.time_us = *govern.time_us;
@@ -276,14 +278,6 @@ Result<> run(Catalog& catalog, const SkipIds& skip) {
   catalog.spent_ids = catalog.last_principal.value - last_ordinal;
   ++catalog.version;
   return {};
-}
-
-// The partitions that remember a retention may have missed a longer one too.
-void hold_recalled_expiry(Catalog& catalog, const std::string& name, const Schema& recalled) {
-  if (catalog.level < kPinningLevel || recalled.retention_s == 0 || contains(*catalog.held_tables, name)) return;
-  std::vector<std::string> held = *catalog.held_tables;
-  held.push_back(name);
-  catalog.held_tables.set(catalog.level, std::move(held));
 }
 
 Result<> run(Catalog& catalog, const RecallTable& recall) {

@@ -56,7 +56,8 @@ struct Govern {
   std::vector<std::uint64_t> abandoned;          // Intents.
   bool may_have_forgotten = false;               // The group may have gone on from an old disk.
   Since<3, std::vector<TableId>> lapsed_stages;  // Their leases have ended.
-  Since<3, bool> doubts_time;  // The clocks have come to disagree. Only the archive reads this, from the log.
+  Since<3, bool> doubts_time;   // The clocks have come to disagree. Only the archive reads this, from the log.
+  Since<4, bool> holds_expiry;  // The group has gone on by a declaration of loss that it has not recorded.
 
   bool concerns_nodes() const { return !states.empty() || !settled.empty() || !placed.empty(); }
   bool changes_anything() const {

@@ -19,6 +19,13 @@ bool is_being_recovered(const Catalog& catalog, TableId first_generation) {
 
 }  // namespace
 
+void hold_recalled_expiry(Catalog& catalog, const std::string& name, const Schema& recalled) {
+  if (catalog.level < kPinningLevel || recalled.retention_s == 0 || contains(*catalog.held_tables, name)) return;
+  std::vector<std::string> held = *catalog.held_tables;
+  held.push_back(name);
+  catalog.held_tables.set(catalog.level, std::move(held));
+}
+
 bool may_be_newest(const Catalog& catalog, const FoundTable& found) {
   const auto is_its_first = [&](const auto& named) { return named.second.id == found.first_generation; };
   return is_being_recovered(catalog, found.first_generation) || std::ranges::any_of(catalog.tables, is_its_first);
@@ -36,6 +43,7 @@ void recover_if_forgotten(Catalog& catalog, const FoundTable& found) {
   if (found.first_generation != found.id) table.first_id.set(catalog.level, found.first_generation);
   catalog.drawn_tables.push_back(found.id);
   catalog.table_jobs[name] = {std::move(table)};
+  hold_recalled_expiry(catalog, name, found.schema);
 }
 
 }  // namespace th

@@ -15,6 +15,9 @@ struct FoundTable {
   bool operator==(const FoundTable&) const = default;
 };
 
+// The partitions that remember a retention may have missed a longer one too.
+void hold_recalled_expiry(Catalog& catalog, const std::string& name, const Schema& recalled);
+
 // Lists it as recovered_ID, since no partition has its name. It leaves out a stage, and a table that the catalog knows
 // or has dropped.
 void recover_if_forgotten(Catalog& catalog, const FoundTable& found);

@@ -87,6 +87,25 @@ TEST(Rescue, EndsTheTokensThoughTheAskedNodeDiesInIt) {
   }
 }
 
+TEST(Rescue, OnlyTheCatalogGoesOnByAWordThatIsNotRecorded) {
+  TestBed bed;
+  ASSERT_TRUE(bed.start(3, kPartitions));
+  for (const std::uint32_t id : {1U, 2U, 3U}) bed.host(id).power_loss();
+  for (const std::uint32_t id : {2U, 3U}) bed.boot(id);
+  bed.world.run_for(5s);
+  bool is_given_up = false;
+  const auto given_up = std::make_shared<std::atomic<bool>>(true);  // The entry is never proposed.
+  bed.cluster(2).change(DeclareLost{NodeId(1)}, [&](const Result<Unheard>& got) { is_given_up = !got; },
+                        {.given_up = given_up});
+  ASSERT_TRUE(bed.eventually([&] { return is_given_up && bed.leader_of(kCatalogGroup) != 0; }));
+  bed.world.run_for(20s);
+  ASSERT_TRUE(bed.catalog(2).lost.empty());
+  EXPECT_EQ(bed.led_by(2) + bed.led_by(3), 1);
+  ASSERT_TRUE(bed.change(2, DeclareLost{NodeId(1)}));
+  EXPECT_NE(bed.catalog(2).losses(), 0);
+  EXPECT_TRUE(bed.eventually([&] { return bed.write_everywhere(2, "later"); }));
+}
+
 TEST(Rescue, TakesNoChangeBeforeItHasTheLaterCopyOfTheCatalog) {
   TestBed bed;
   bed.gateways = {4, 5};

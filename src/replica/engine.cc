@@ -69,13 +69,14 @@ Replica& Replicas::Parts::create(GroupId group) {
 }
 
 raft::Roster Replicas::Parts::roster_of(GroupId group) {
+  const std::vector<Member>& gone = group == kCatalogGroup ? lost : recorded_lost;
   return {.heard = directory.heard,
           .holders = directory.holders ? directory.holders(group) : std::vector<Member>(),
-          .everyone = lost.empty() ? std::vector<Member>() : directory.everyone,
-          .lost = lost,
+          .everyone = gone.empty() ? std::vector<Member>() : directory.everyone,
+          .lost = gone,
           .given_up = forfeits.of(group),
           .declarations = forfeits.declarations_for(group),
-          .replaced = directory.replaced && !lost.empty() ? directory.replaced(group) : std::vector<Member>(),
+          .replaced = directory.replaced && !gone.empty() ? directory.replaced(group) : std::vector<Member>(),
           .are_too_few = [this, group](const std::vector<Member>& voters) {
             return directory.are_too_few && directory.are_too_few(group, voters);
           }};

@@ -45,6 +45,7 @@ struct Replicas::Parts {
   bool willing = true;
   bool cold = false;
   std::vector<Member> lost;
+  std::vector<Member> recorded_lost;  // Those of `lost` that the catalog lists.
   replica::Forfeits forfeits;
   Directory directory;
   std::deque<Fn<void(GroupId, LeaderHint)>> listeners;

@@ -50,5 +50,26 @@ TEST(ReadLogs, LargeWritesGiveWayBeforeTheArchiveGetsAGap) {
   EXPECT_GT(refused, 0);
 }
 
+// A known issue, so this fails once they give way too.
+TEST(ReadLogs, SmallWritesStillLeaveAGap) {
+  Nodes nodes;
+  nodes.world.limits().log_segment_bytes = 32_KiB;
+  nodes.world.limits().log_keep_bytes = 256_KiB;
+  nodes.found(kGroup, {A});
+  LogCursor archive{kGroup, nodes[A].status(kGroup)->committed};
+  for (int round = 0; round < 100; ++round) {
+    const Result<LogPage> page = nodes.world.await<std::vector<Result<LogPage>>>(
+        [&](auto done) { nodes[A].read_logs({archive}, Epoch(UINT64_MAX), 1, done); })[0];
+    if (!page) {
+      EXPECT_EQ(page.error().code, Code::expired);
+      return;
+    }
+    archive.after = page->through;
+    for (int entry = 0; entry < 200; ++entry) ASSERT_TRUE(nodes.propose(A, Bytes(1_KiB, 'x')));
+    nodes.world.run_for(1s);
+  }
+  ADD_FAILURE() << "the archive got no gap";
+}
+
 }  // namespace
 }  // namespace th::replica::test

@@ -187,8 +187,11 @@ void Replicas::ask_if_removed(GroupId group, const std::vector<Member>& others) 
   }
 }
 
-void Replicas::set_lost(std::vector<Member> lost) {
-  if (lost == parts_->lost) return;
+void Replicas::set_lost(std::vector<Member> recorded, const std::vector<Member>& unrecorded) {
+  std::vector<Member> lost = recorded;
+  lost.insert(lost.end(), unrecorded.begin(), unrecorded.end());
+  if (lost == parts_->lost && recorded == parts_->recorded_lost) return;
+  parts_->recorded_lost = std::move(recorded);
   parts_->lost = std::move(lost);
   parts_->hand_out_rosters();
 }

@@ -146,8 +146,9 @@ class Replicas {
   void set_cold(bool cold);
   // On a leader: the voter that it would hand over to now, if any.
   NodeId successor(GroupId group) const;
-  // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them.
-  void set_lost(std::vector<Member> lost);
+  // The operator's word that these members are gone for good, so replicas in doubt stop waiting for them. Only
+  // the catalog's group goes by the `unrecorded`, so no other loses a write before the catalog has noted the rescue.
+  void set_lost(std::vector<Member> recorded, const std::vector<Member>& unrecorded = {});
   // A group that has no quorum without the `recorded` members goes on with the voters that are left, if one of the
   // `declarations` has all that it loses. The catalog's group can record nothing then, so it goes by `named`, if any:
   // all that one open request declares lost. A member that any node has heard lately is never given up.

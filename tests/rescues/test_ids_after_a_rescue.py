@@ -1,18 +1,26 @@
 """A catalog that has gone back in time gives nobody the id of a table or a principal that it has forgotten."""
 
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import Cluster, eventually
+from harness import TALLYHOST, Cluster, eventually
+from test_revocations_that_a_node_missed import as_operator
 
 SCHEMA = {"columns": [{"name": "id", "type": "int64"}], "partition_by": "id", "primary_key": ["id"]}
 KEYLESS = {
     "columns": [{"name": name, "type": "int64"} for name in ("id", "_row", "_digest")],
     "partition_by": "id",
     "primary_key": ["id", "_digest", "_row"],
+}
+TIMED = {
+    **SCHEMA,
+    "columns": [{"name": "id", "type": "int64"}, {"name": "ts", "type": "timestamp"}],
+    "order_by": "ts",
+    "retention_s": 3600,
 }
 ROWS = [{"id": key} for key in range(100)]
 
@@ -30,18 +38,38 @@ def rescue_catalog(cluster: Cluster, survivor: int, lost: list[int], copy: Path)
     cluster.cli("declare-lost", *lost, "--yes")
 
 
-def copy_a_keeper(cluster: Cluster, copy: Path) -> tuple[int, list[int]]:
-    """Returns the copied keeper of the catalog, and the two others, which hold no rows."""
+def sort_keepers(cluster: Cluster) -> tuple[int, list[int]]:
+    """Returns one keeper of the catalog, and the two others, which hold no rows."""
     status = cluster.await_healthy()
     survivor, *lost = sorted(
         status["catalog"]["replicas"], key=lambda node: node not in status["partitions"][0]["replicas"]
     )
     assert not set(lost) & set(status["partitions"][0]["replicas"])
+    return survivor, lost
+
+
+def copy_a_keeper(cluster: Cluster, copy: Path) -> tuple[int, list[int]]:
+    survivor, lost = sort_keepers(cluster)
     cluster.stop(survivor)
     shutil.copytree(cluster.data_dir(survivor), copy)
     cluster.start(survivor)
     cluster.await_healthy()
     return survivor, lost
+
+
+def recovered(cluster: Cluster) -> set[str]:
+    return {table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]} - {"other"}
+
+
+def check_held_expiry(cluster: Cluster, table: str) -> None:
+    def rows() -> list[object]:
+        return list(cluster.retrying("GET", f"/v1/tables/{table}/rows?key=1").ok()["rows"])
+
+    cluster.insert(table, [{"id": 1, "ts": "2020-01-01T00:00:00Z"}])
+    time.sleep(5)  # A leader of the catalog has told the time, and rows have had many turns to expire.
+    assert rows()
+    cluster.cli("accept-time")
+    eventually(lambda: not rows(), "the row to expire")
 
 
 def new_token(cluster: Cluster, name: str) -> str:
@@ -81,13 +109,40 @@ def test_a_forgotten_table_is_recovered(start_cluster: StartCluster, tmp_path: P
     rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
     cluster.await_healthy()
     cluster.cli("table", "purge", "other") if is_purged else cluster.create_table("other", SCHEMA)
-
-    def recovered() -> set[str]:
-        return {table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]} - {"other"}
-
-    [name] = eventually(recovered, "the forgotten table")
+    [name] = eventually(lambda: recovered(cluster), "the forgotten table")
     assert name.startswith("recovered_")
     assert cluster.retrying("POST", "/v1/query", {"sql": f"select id from {name} order by id"}).ok()["rows"] == ROWS
+
+
+def test_a_recovered_table_does_not_expire_unasked(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=6, partitions=1, limits={"expire_rows_interval": "100ms"})
+    survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
+    cluster.create_table("forgotten", TIMED)
+    cluster.cli("table", "purge", "forgotten")  # It waits for every replica.
+    rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    cluster.await_healthy()
+    cluster.create_table("other", SCHEMA)
+    [name] = eventually(lambda: recovered(cluster), "the forgotten table")
+    check_held_expiry(cluster, name)
+
+
+def test_a_rescue_of_the_catalog_holds_the_expiry_though_it_is_cut_short(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=6, partitions=1, limits={"expire_rows_interval": "100ms"})
+    cluster.create_table("t", TIMED)
+    survivor, lost = sort_keepers(cluster)
+    cluster.kill(*lost)
+    seen = len(cluster.log(survivor))
+    options = ["--yes", "--keep-tokens", *as_operator(cluster, survivor)]
+    with subprocess.Popen([TALLYHOST, "declare-lost", *map(str, lost), *options]) as command:
+        while command.poll() is None and "goes on without the lost disk" not in cluster.log(survivor)[seen:]:
+            time.sleep(0.002)
+        cluster.kill(survivor)
+        command.kill()
+    others = set(cluster.ids) - {survivor, *lost}
+    cluster.kill(*others)  # They forget the declaration too.
+    for node in (survivor, *others):
+        cluster.start(node)
+    check_held_expiry(cluster, "t")
 
 
 def test_the_keyed_rows_of_a_principal_that_is_made_again_are_not_doubled(

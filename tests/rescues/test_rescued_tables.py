@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from conftest import StartCluster
 from harness import eventually
 from test_erasure import holders
@@ -80,3 +81,29 @@ def test_a_partition_that_goes_on_with_an_old_copy_learns_of_the_changes_of_tabl
     cluster.start(lost)  # A purge needs every node.
     cluster.retrying("POST", "/v1/tables/dropped/purge").ok()
     assert holders(cluster.dir, ["SECRETxyzzy"]) == []
+
+
+@pytest.mark.xfail(reason="the swap is repeated where the new rows are lost", raises=AssertionError, strict=True)
+def test_a_partition_that_missed_a_replacement_keeps_its_old_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=5, partitions=10)
+    cluster.create_table("t", SCHEMA)
+    cluster.insert("t", [{"id": key, "text": "old"} for key in range(100)])
+    cluster.cli("table", "purge", "t")  # It waits for every replica.
+    status = cluster.await_healthy()
+    pair = set(cluster.ids) - set(status["catalog"]["replicas"])
+    (third,) = next(set(each["replicas"]) - pair for each in status["partitions"] if pair < set(each["replicas"]))
+
+    cluster.kill(third)
+    (file := tmp_path / "new.csv").write_text("id,text\n" + "".join(f"{key},new\n" for key in range(100)))
+    cluster.cli("load", "t", "--replace", file)
+    cluster.kill(*pair)
+    for node in pair:
+        cluster.wipe(node)
+    for node in (third, *pair):
+        cluster.start(node)
+    cluster.cli("declare-lost", *pair, "--yes")
+    cluster.cli("table", "purge", "t")
+
+    names = [table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]]
+    answers = [cluster.retrying("POST", "/v1/query", {"sql": f"select id from {name}"}).ok() for name in names]
+    assert {row["id"] for answer in answers for row in answer["rows"]} == set(range(100))

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from harness import TALLYHOST, Cluster, eventually
+from test_revocations_that_a_node_missed import as_operator
 
 COLUMNS = [{"name": "id", "type": "int64"}]
 SCHEMA = {"columns": COLUMNS, "partition_by": "id", "primary_key": ["id"]}
@@ -47,17 +48,7 @@ def test_one_lost_disk_beside_an_old_copy_closes_the_tables(
     if is_cut_short:  # Mostly after the groups have gone on, and before the catalog has a leader to record it.
         eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice")
         seen = len(cluster.log(2))
-        command = [
-            TALLYHOST,
-            "declare-lost",
-            "1",
-            "--yes",
-            "--keep-tokens",
-            "--dir",
-            cluster.dir,
-            "--url",
-            cluster.url(2),
-        ]
+        command = [TALLYHOST, "declare-lost", "1", "--yes", "--keep-tokens", *as_operator(cluster, 2)]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
             while first.poll() is None and "node 1 is suspected" not in cluster.log(2)[seen:]:
                 time.sleep(0.002)

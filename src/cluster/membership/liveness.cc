@@ -57,7 +57,7 @@ bool is_carried_on(const Beat& clock, std::vector<const Beat*> beats) {
 
 }  // namespace
 
-void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now) {
+void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now, Duration age) {
   std::set<NodeId> heard;
   for (const Beat& beat : beats) {
     if (catalog.names(beat.member) && !contains(catalog.lost, beat.member)) heard.insert(beat.member.node);
@@ -77,7 +77,14 @@ void Liveness::observe(const Catalog& catalog, const std::vector<Beat>& beats, I
     record.looping = beat.looping;
     record.sweeps_with_room = std::exchange(record.room, beat.room) == beat.room ? record.sweeps_with_room + 1 : 1;
   }
-  Dating dating{judge_time(catalog, beats), now};
+  Dating dating{judge_time(catalog, beats), now - age};
+  // Answers wait for their disks, so even this node's can be missing. Silence alone casts no doubt on the time.
+  if (beats.empty()) return;
+  if (!dating.known_us && dating_ && dating_->known_us) {
+    const Beat carried{.wall_us = *dating_->known_us + (dating.at - dating_->at).count()};
+    const auto agrees = [&](const Beat& beat) { return lie_apart_by(beat, carried, 0); };
+    if (std::ranges::all_of(beats, agrees)) dating.known_us = carried.wall_us;
+  }
   if (dating_ && dating.known_us)
     dating.known_since_us = dating_->known_us ? dating_->known_since_us : *dating.known_us;
   dating.begins_doubt = !dating.known_us && (!dating_ || dating_->known_us);

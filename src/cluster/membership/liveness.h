@@ -11,7 +11,8 @@ class Liveness {
  public:
   explicit Liveness(const Limits& limits) : limits_(limits) {}
 
-  void observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now);
+  // The clocks were read `age` ago.
+  void observe(const Catalog& catalog, const std::vector<Beat>& beats, Instant now, Duration age = {});
   // For a new term, with the nodes that the last leader held to be slow.
   void start_over(const std::vector<NodeId>& slow);
 
@@ -45,7 +46,7 @@ class Liveness {
     unsigned sweeps_with_room = 0;  // In a row, with that much.
   };
 
-  // What the last sweep has shown of the time of day.
+  // What the last sweep that heard a clock has shown of the time of day.
   struct Dating {
     std::optional<std::int64_t> known_us;
     Instant at;

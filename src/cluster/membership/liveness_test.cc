@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "cluster/testing/test_bed.h"
+
 namespace th::cluster {
 namespace {
 
@@ -75,6 +77,33 @@ TEST(Liveness, ConfirmsNoStretchThatHadADoubt) {
   sweep(liveness, 3, {{kRightUs, {}}, {kRightUs, {}}});
   EXPECT_EQ(liveness.confirms_time(kRightUs, kRightUs - 1, Instant()), false);
   EXPECT_EQ(liveness.confirms_time(kRightUs + kOffUs, kRightUs, Instant(Duration(kOffUs))), true);
+}
+
+TEST(Liveness, OnlyAClockThatDiffersCastsDoubtOnAKnownTime) {
+  const Limits limits;
+  Liveness liveness(limits);
+  sweep(liveness, 3, {{kRightUs, {}}, {kRightUs, {}}});
+  sweep(liveness, 3, {{kRightUs, {}}});
+  EXPECT_EQ(liveness.confirms_time(kRightUs, 0, Instant()), true);
+  sweep(liveness, 3, {{kRightUs + kOffUs, {}}});
+  EXPECT_EQ(liveness.confirms_time(kRightUs, 0, Instant()), false);
+}
+
+TEST(Liveness, AStallOfTheDisksLeavesNoTimeInDoubt) {
+  for (const std::uint32_t nodes : {1U, 3U}) {
+    TestBed bed;
+    ASSERT_TRUE(bed.start(nodes, 1));
+    bed.world.run_for(3s);
+    const std::uint32_t leader = bed.leader_of(kCatalogGroup);
+    const auto wall_us = [&] { return bed.loop(leader).wall_us(); };
+    const std::int64_t before_us = wall_us();
+    for (const std::uint32_t id : bed.running()) bed.host(id).stall(Pool::request);  // It stores the catalog.
+    bed.cluster(leader).change(PutPrincipal{"reader"}, [](const Result<Unheard>& /*outcome*/) {});
+    bed.world.run_for(4s);
+    for (const std::uint32_t id : bed.running()) bed.host(id).stall(Pool::request, false);
+    bed.world.run_for(3s);
+    EXPECT_EQ(bed.cluster(leader).confirms_time(wall_us(), before_us), true) << nodes;
+  }
 }
 
 TEST(Liveness, SilentNodesDoNotTipTheAgreedTime) {

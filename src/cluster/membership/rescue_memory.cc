@@ -3,12 +3,37 @@
 #include <algorithm>
 
 #include "base/contains.h"
+#include "catalog/restore.h"
 #include "cluster/routing/notes.h"
 
 namespace th::cluster {
 namespace {
 
 constexpr const char* kNotePath = "cluster/rescue";
+
+// The named nodes, and the keepers in doubt. Those may be on old copies, which only a lost disk could have told.
+std::vector<NodeId> unsure_nodes(const Census& census, const std::vector<Beat>& beats) {
+  std::vector<NodeId> unsure = census.named;
+  for (const Beat& beat : beats) {
+    if (!contains(census.disks, beat.member) || contains(unsure, beat.member.node)) continue;
+    if (*beat.doubts_catalog || beat.rescue->was_in_doubt) unsure.push_back(beat.member.node);
+  }
+  return unsure;
+}
+
+bool are_most_keepers(const Census& census, const std::vector<NodeId>& nodes) {
+  const std::size_t keepers = std::ranges::count_if(census.keepers, [&](NodeId id) { return contains(nodes, id); });
+  // A moving group's voters are not known, and one disk is never its majority.
+  return census.keepers_move ? nodes.size() >= 2 : 2 * keepers > census.keepers.size();
+}
+
+Census without_the_returned(const Context& context, Census census, const std::vector<Beat>& beats) {
+  for (const Beat& beat : beats) {
+    const bool is_shut_out = context.replicas.is_ousted(beat.member) || contains(context.catalog->lost, beat.member);
+    if (contains(census.disks, beat.member) && !is_shut_out) std::erase(census.named, beat.member.node);
+  }
+  return census;
+}
 
 }  // namespace
 
@@ -41,23 +66,14 @@ Census take_census(const Catalog& catalog, std::vector<NodeId> named) {
 }
 
 // A revocation is confirmed once most of the catalog's keepers and most of all nodes have it. So it is safe if half of
-// either are left. Only the nodes that have answered on their known disks count as left. A keeper that is in
-// doubt may be on an old copy, and the lost disk may have been the only one that could tell.
+// either are left. Only the nodes that have answered on their known disks count as left.
 bool may_forget_revocations(const Census& census, const std::vector<Beat>& beats) {
-  std::vector<NodeId> lost = census.named;
-  std::size_t left = 0;
-  for (const Beat& beat : beats) {
-    if (!contains(census.disks, beat.member) || contains(lost, beat.member.node)) continue;
-    if (*beat.doubts_catalog || beat.rescue->was_in_doubt) {
-      lost.push_back(beat.member.node);
-    } else if (!contains(census.dismissed, beat.member.node)) {
-      ++left;
-    }
-  }
-  const std::size_t lost_keepers = std::ranges::count_if(census.keepers, [&](NodeId id) { return contains(lost, id); });
-  // A moving group's voters are not known, and one disk is never its majority.
-  const bool loses_most = census.keepers_move ? lost.size() >= 2 : 2 * lost_keepers > census.keepers.size();
-  return loses_most && 2 * left < census.disks.size();
+  const std::vector<NodeId> lost = unsure_nodes(census, beats);
+  const std::size_t left = std::ranges::count_if(beats, [&](const Beat& beat) {
+    return contains(census.disks, beat.member) && !contains(lost, beat.member.node) &&
+           !contains(census.dismissed, beat.member.node);
+  });
+  return are_most_keepers(census, lost) && 2 * left < census.disks.size();
 }
 
 bool may_lose_writes(const Catalog& catalog, const Census& census, const std::vector<Beat>& beats) {
@@ -76,14 +92,26 @@ bool may_lose_writes(const Catalog& catalog, const Census& census, const std::ve
   return false;
 }
 
+bool is_hold_due(const Context& context, const std::vector<Beat>& beats) {
+  const Catalog& catalog = *context.catalog;
+  const auto may_forget_retentions = [&](const Beat& keeper) {
+    if (keeper.rescue->id == 0) return false;
+    const Census census = without_the_returned(context, keeper.rescue->terms.census, beats);
+    const auto is_unrecorded = [&](Member disk) {
+      return contains(census.named, disk.node) && !contains(catalog.lost, disk);
+    };
+    return std::ranges::any_of(census.disks, is_unrecorded) && are_most_keepers(census, unsure_nodes(census, beats));
+  };
+  const auto is_held = [&](const std::string& name) { return contains(*catalog.held_tables, name); };
+  return catalog.level >= kPinningLevel && std::ranges::any_of(beats, may_forget_retentions) &&
+         !std::ranges::all_of(tables_with_retention(catalog), is_held);
+}
+
 std::optional<EndTokens> ending_due(const Context& context, const std::vector<Beat>& beats) {
   for (const Beat& keeper : beats) {
     if (!keeper.rescue->terms.ending) continue;
-    auto [census, ending] = keeper.rescue->terms;
-    for (const Beat& beat : beats) {
-      const bool is_shut_out = context.replicas.is_ousted(beat.member) || contains(context.catalog->lost, beat.member);
-      if (contains(census.disks, beat.member) && !is_shut_out) std::erase(census.named, beat.member.node);
-    }
+    const std::optional<EndTokens>& ending = keeper.rescue->terms.ending;
+    const Census census = without_the_returned(context, keeper.rescue->terms.census, beats);
     if (census.named.empty() || !may_forget_revocations(census, beats)) continue;
     Catalog trial = *context.catalog;
     if (apply_command(trial, *ending) && trial.version > context.catalog->version) return ending;

@@ -8,8 +8,9 @@ namespace th::cluster {
 // its node may die, and the group still goes on without a revocation that only the lost disks had.
 //
 // So a keeper on which a declaration can act stores its terms first, and repeats them in each beat. The next leader of
-// the catalog ends the tokens if the nodes that answer it then may all have missed a revocation. Once it has found
-// nothing more to do, the keeper drops the note. Loop thread only.
+// the catalog ends the tokens if the nodes that answer it then may all have missed a revocation, and holds the expiry
+// of rows if they may have missed a longer retention. Once it has found nothing more to do, the keeper drops the note.
+// Loop thread only.
 class RescueMemory {
  public:
   explicit RescueMemory(Context context);
@@ -33,7 +34,8 @@ bool may_forget_revocations(const Census& census, const std::vector<Beat>& beats
 // disk is sure if it has answered, and none of its replicas was in doubt.
 bool may_lose_writes(const Catalog& catalog, const Census& census, const std::vector<Beat>& beats);
 
-// For the catalog's leader, once it has the latest of the copies behind these beats.
+// Both are for the catalog's leader, once it has the latest of the copies behind these beats.
+bool is_hold_due(const Context& context, const std::vector<Beat>& beats);
 std::optional<EndTokens> ending_due(const Context& context, const std::vector<Beat>& beats);
 
 }  // namespace th::cluster

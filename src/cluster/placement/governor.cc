@@ -91,8 +91,7 @@ bool Governor::may_lack_changes() const {
 
 std::optional<bool> Governor::confirms_time(std::int64_t time_us, std::int64_t since_us) const {
   if (context_.replicas.hint(kCatalogGroup).term != term_) return std::nullopt;
-  // The clocks were read at the start of the sweep, which may then have waited for a silent node.
-  return liveness_.confirms_time(time_us, since_us, context_.env.loop.now() + last_sweep_);
+  return liveness_.confirms_time(time_us, since_us, context_.env.loop.now());
 }
 
 // Revocations wait for a node with a lease. Any other leader may owe its election to a declaration that ends tokens.
@@ -205,7 +204,10 @@ void Governor::sweep() {
 
 void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool with_samples) {
   context_.catalog.absorb_local();
-  liveness_.observe(*context_.catalog, beats, context_.env.loop.now());
+  // The sweep may have been held up before the clocks were read, or may since have waited for a silent node.
+  const auto own = std::ranges::find(beats, context_.replicas.self(), &Beat::member);
+  const Duration age = own == beats.end() ? last_sweep_ : Duration(context_.env.loop.wall_us() - own->wall_us);
+  liveness_.observe(*context_.catalog, beats, context_.env.loop.now(), std::clamp(age, Duration(), last_sweep_));
   if (liveness_.begins_doubt() && !context_.catalog->archive.empty()) has_unlogged_doubt_ = true;
   std::vector<std::uint64_t> notes;
   for (const Beat& beat : beats) {
@@ -215,6 +217,12 @@ void Governor::swept(const Catalog& before, const std::vector<Beat>& beats, bool
   if (look_into_strangers(beats)) return;
   if (const Level oldest = context_.env.release.oldest; context_.catalog->level < oldest)
     return commit(raise_stopped_cluster(*context_.catalog, oldest, context_.env.loop.random()));
+  // First, as a keeper drops its note once the tokens have ended.
+  if (is_hold_due(context_, beats)) {
+    Govern hold{.seen_version = context_.catalog->version};
+    hold.holds_expiry.set(context_.env.level, true);
+    return commit(hold);
+  }
   if (const std::optional<EndTokens> ending = ending_due(context_, beats)) return commit(*ending);
   settled_term_ = term_;
   settled_notes_ = std::move(notes);

@@ -283,12 +283,13 @@ void Steward::update_cold() {
 }
 
 void Steward::update_lost() {
-  std::vector<Member> lost = context_.catalog->lost;
+  const std::vector<Member>& lost = context_.catalog->lost;
   std::erase_if(declared_lost_, [&](const auto& declared) {
     return contains(lost, declared.first) || context_.env.loop.now() - declared.second > kDeclarationLasts;
   });
-  for (const auto& [member, at] : declared_lost_) lost.push_back(member);
-  context_.replicas.set_lost(std::move(lost));
+  std::vector<Member> unrecorded;
+  for (const auto& [member, at] : declared_lost_) unrecorded.push_back(member);
+  context_.replicas.set_lost(lost, unrecorded);
 
   // Two requests never add up to a rescue: one of them may be a mistake that its sender takes to have failed.
   std::erase_if(declarations_,

@@ -57,6 +57,7 @@ class TestBed {
   std::vector<std::uint32_t> seeds{1, 2, 3};
 
   fake::Host& host(std::uint32_t id) { return world.host(NodeId(id)); }
+  Loop& loop(std::uint32_t id) { return *nodes_.at(id).loop; }
   Cluster& cluster(std::uint32_t id) { return *nodes_.at(id).cluster; }
   Replicas& replicas(std::uint32_t id) { return *nodes_.at(id).replicas; }
   const Catalog& catalog(std::uint32_t id = 0) { return *cluster(id != 0 ? id : running().front()).catalog(); }
@@ -75,7 +76,7 @@ class TestBed {
                                        .zone = std::to_string(id % zones),
                                        .role = contains(gateways, id) ? NodeRole::gateway : NodeRole::data}};
     for (const std::uint32_t seed : seeds) options.seeds.push_back(fake::Net::address_of(NodeId(seed)));
-    nodes_[id] = {&replicas, &host(id).keep(Cluster::open(env, bus, replicas, options).value())};
+    nodes_[id] = {&env.loop, &replicas, &host(id).keep(Cluster::open(env, bus, replicas, options).value())};
   }
   void boot(std::uint32_t first, std::uint32_t last) {
     for (std::uint32_t id = first; id <= last; ++id) boot(id);
@@ -168,6 +169,7 @@ class TestBed {
 
  private:
   struct Node {
+    Loop* loop;
     Replicas* replicas;
     Cluster* cluster;
   };
