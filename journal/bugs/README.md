@@ -43,6 +43,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
+- [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
 - [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
@@ -65,8 +66,10 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A negative `long` is stopped as an overflow, and a cast of a large `size_t` is still negative](negative-long-is-stopped.md)
+- [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
+- [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [A follower that stopped for good left a transaction in some partitions only](stopped-follower-leaves-a-cut-batch.md)
 - [A new row with a once deleted key was left out after `TRUNCATE`](truncated-source-lacks-a-deleted-key.md)
 
@@ -690,7 +693,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
-- [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [A percentile got 500 beside a key that is a float](percentile-by-a-float-gets-500.md)
 - [A percentile's fraction was rounded to nine digits](percentile-fraction-is-rounded.md)
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
@@ -700,7 +702,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A plain count in an envelope is shifted by the zone](plain-count-is-shifted.md)
 - [A plain row with `op` and `source` emptied the table](plain-row-is-taken-for-a-truncation.md)
 - [A planned switch expires rows whose retention nobody has confirmed](planned-switch-expires-unconfirmed-rows.md)
-- [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [Plans and the images of services were not counted against `memory`](plans-and-images-pass-memory.md)
 - [The console and `Server-Timing` named the largest partition as the busiest](pooled-time-names-the-largest-partition.md)
 - [The lag was near zero while PostgreSQL worked through a backlog](postgres-lag-ignores-a-backlog.md)
@@ -1017,7 +1018,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Steady writes on a starved node kept a purge from ending](steady-writes-starve-a-purge.md)
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
-- [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [`DELETE /v1/archive` stopped an archive that lacked confirmed writes](stop-over-http-does-not-wait.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)

@@ -1,6 +1,6 @@
 # A paused archive leaves two primaries
 
-**Status:** Fixed in 0.10.0, from `upgrade finish` on the standby.
+**Status:** Open
 
 **Found by:** the tester of the fixes of the standby.
 
@@ -8,10 +8,10 @@
 
 **Cause:** A cluster that may be a copy neither writes the archive nor looks for a mark, so it passes for dead.
 
-**Fix:** [A plain `promote` waits for the primary's answer](planned-switch-leaves-a-slow-primary.md), which comes after `archive start`.
+**Fix:** None. Run `archive start` before a planned switch.
 
-**Test:** `test_a_paused_archive_leaves_one_primary` in `tests/archive/test_bad_links.py`. It expected the command to end, and now expects it to wait, and then to lose nothing.
+**Test:** `test_a_paused_archive_leaves_one_primary` in `tests/archive/test_bad_links.py` is expected to fail.
 
-**Cost:** See that entry.
+**Cost:** None.
 
 **What failed:** Weighed, not built: a mark of the pause, but a copy must never write its original's archive; to obey the standby's mark, but that would stop a true copy for good; to refuse an old head, but every dead primary leaves one.

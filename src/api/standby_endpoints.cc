@@ -16,16 +16,13 @@ Result<> begin_standby(ApiParts& parts, Exchange& exchange) {
 }
 
 Result<> promote_standby(ApiParts& parts, Exchange& exchange) {
-  const Json body = TH_TRY(parse_object(exchange.request.body.empty() ? "{}" : exchange.request.body,
-                                        {"without_archive", "primary_is_gone"}));
-  for (const auto& [name, flag] : body.items()) {
-    if (!flag.is_boolean()) return fail(Code::bad_request, "bad_body", "{} must be true or false", name);
-  }
+  const Json body =
+      TH_TRY(parse_object(exchange.request.body.empty() ? "{}" : exchange.request.body, {"without_archive"}));
+  const Json without = body.value("without_archive", Json(false));
+  if (!without.is_boolean()) return fail(Code::bad_request, "bad_body", "without_archive must be true or false");
   if (parts.env.level < kStandbyLevel) return fail(Code::conflict, "no_standby", "this cluster is no standby");
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
-  AskPromotion ask{.awaits_primary = !body.value("without_archive", false)};
-  ask.is_planned.set(parts.env.level, ask.awaits_primary && !body.value("primary_is_gone", false));
-  parts.standby.promote(ask, std::move(origin), exchange.answer<Unheard>(render_unheard));
+  parts.standby.promote(!without.get<bool>(), std::move(origin), exchange.answer<Unheard>(render_unheard));
   return {};
 }
 

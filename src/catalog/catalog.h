@@ -261,7 +261,6 @@ struct Standby {
   bool awaits_primary = false;       // Whether the promotion has asked the primary to hand over,
   bool has_all = false;              // and whether that has done so.
   Since<4, bool> is_asked;           // In place of Stage::asked, so that it outlasts a fill.
-  Since<4, bool> is_planned;         // Nobody has said that the primary is gone, so only its answer ends the wait.
 
   bool operator==(const Standby& other) const { return stage == other.stage && turn == other.turn; }
 };

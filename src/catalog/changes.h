@@ -177,7 +177,6 @@ struct AdvanceStandby {
 
 struct AskPromotion {
   bool awaits_primary = false;
-  Since<4, bool> is_planned;
 };
 
 // In the primary.

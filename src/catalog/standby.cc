@@ -148,7 +148,6 @@ Result<> run(Catalog& catalog, const AskPromotion& ask) {
   if (catalog.level < kPinningLevel) standby.stage = std::max(standby.stage, Stage::asked);
   standby.is_asked.set(catalog.level, true);
   standby.awaits_primary = ask.awaits_primary;
-  standby.is_planned = ask.is_planned;
   catalog.standby.set(catalog.level, std::move(standby));
   return {};
 }

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "archive/standby/marks.h"
-#include "archive/standby/promotion.h"
 #include "cli/cluster_view.h"
 #include "cli/commands.h"
 #include "cli/json_client.h"
@@ -20,7 +19,6 @@ constexpr Duration kPatience = 60s;  // With one trouble, or with a cluster that
 
 struct Arguments {
   ClientOptions client;
-  bool primary_is_gone = false;
   bool without_archive = false;
 };
 
@@ -38,11 +36,8 @@ Result<Seen> await(Client& client, const std::function<Result<bool>(const Seen&)
 // It never gives up on a promotion that goes on, since a failure must mean that the primary has not been stopped.
 Result<> promote(const Arguments& arguments) {
   Client client = TH_TRY(Client::open(arguments.client));
-  Json body{{"without_archive", arguments.without_archive}};
-  // A cluster at level 3 takes that for granted, and may have a node that does not know the field.
-  if (arguments.primary_is_gone && TH_TRY(view_cluster(client, kPatience)).level >= kPinningLevel)
-    body["primary_is_gone"] = true;
-  TH_TRY(client.change({"POST", "/v1/standby/promotion", {}, body.dump()}));
+  TH_TRY(client.change(
+      {"POST", "/v1/standby/promotion", {}, Json{{"without_archive", arguments.without_archive}}.dump()}));
   std::string told;
   auto tell_at = Clock::now() + kTellingInterval;
   const Seen ended = TH_TRY(await(client, [&](const Seen& standby) -> Result<bool> {
@@ -51,8 +46,7 @@ Result<> promote(const Arguments& arguments) {
     if (standby.state != "promoted" && Clock::now() >= tell_at && std::exchange(told, awaited) != awaited) {
       tell_at = Clock::now() + kTellingInterval;
       fmt::print(stderr, "Waiting, also if you end this command: {}.\n", printable(awaited));
-      if (!standby.trouble.empty() && !arguments.without_archive &&
-          standby.trouble != archive::primary_silent().error().detail)
+      if (!standby.trouble.empty() && !arguments.without_archive)
         fmt::print(stderr, "To do without what is missing, run: tallyhost promote --without-archive\n");
     }
     return standby.state == "promoted";
@@ -91,8 +85,6 @@ void add_promote_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("promote", "Make a standby the primary, and stop the old one for good");
   const auto arguments = std::make_shared<Arguments>();
   add_client_options(command, arguments->client);
-  command.add_flag("--primary-is-gone", arguments->primary_is_gone,
-                   "Do without the old primary's last writes if it stays silent: for a failover");
   command.add_flag("--without-archive", arguments->without_archive,
                    "Do not tell the old primary: for a drill, or if the archive is stopped or out of reach");
   on_run(command, [arguments] { return promote(*arguments); });

@@ -84,7 +84,7 @@ def fail_over(primary: Cluster, standby: Cluster) -> str:
             primary.send_signal(node, signal.SIGKILL)
         killed = time.time()
         raise InterruptedError  # Which ends the driver.
-    standby.cli("promote", "--primary-is-gone")
+    standby.cli("promote")
     promoted_s, lost_s = time.time() - killed, killed - state_time(standby)
     # The writer sends its last seconds again, so that the oracle knows which rows there are.
     standby.drive(

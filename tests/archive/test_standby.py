@@ -203,7 +203,7 @@ def test_a_standby_outlasts_faults_and_takes_over_from_a_lost_primary(start_clus
         as_of = datetime.fromisoformat(answer.headers["tallyhost-as-of"])
         assert {n for n, at in list(writer.rows.items()) if at <= as_of} <= {row["n"] for row in answer.ok()["rows"]}
         sites.primary.kill(*sites.primary.ids)
-    assert "may be missing" in sites.standby.cli("promote", "--primary-is-gone").stdout
+    assert "may be missing" in sites.standby.cli("promote").stdout
     until = datetime.fromisoformat(sites.standby.status()["standby"]["time"])
     assert until >= as_of
     writer.check(sites.standby, until)

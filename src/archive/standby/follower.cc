@@ -256,7 +256,7 @@ void Follower::end_cut(const Cut& cut) {
 void Follower::go_on() {
   using enum Promotion::Step;
   has_caught_up_ = has_caught_up_ || stretch_.is_latest;
-  const Result<Promotion::Step> step = promotion_.next(stretch_, *position_.primary, stored());
+  const Result<Promotion::Step> step = promotion_.next(stretch_, *position_.primary, stored().awaits_primary);
   if (step == ask_primary) return ask_to_stop();
   awaited_ = step ? "" : step.error().detail;
   has_all_ = step == end_with_all;

@@ -85,14 +85,15 @@ void StandbyKeeper::begin(const std::string& place, ChangeOrigin origin, Done<Un
 }
 
 // It only looks. The follower leaves the mark, once nothing can refuse the promotion any more.
-void StandbyKeeper::promote(AskPromotion ask, ChangeOrigin origin, Done<Unheard> done) {
+void StandbyKeeper::promote(bool awaits_primary, ChangeOrigin origin, Done<Unheard> done) {
   Catalog trial = *context_.cluster.catalog();
   if (Result<> possible = apply_change(trial, AskPromotion{}); !possible)
     return done(std::unexpected(possible.error()));
-  auto change = [this, ask, origin = std::move(origin), done = std::move(done)](const Result<>& asked) mutable {
+  auto change = [this, awaits_primary, origin = std::move(origin),
+                 done = std::move(done)](const Result<>& asked) mutable {
     // The link may merely be full, and the follower looks again.
     if (asked || asked.error().detail == Place::kHangs)
-      return context_.cluster.change(ask, std::move(done), std::move(origin));
+      return context_.cluster.change(AskPromotion{awaits_primary}, std::move(done), std::move(origin));
     if (asked.error().reason == kOtherSuccessor || asked.error().reason == kArchiveStopped)
       return done(std::unexpected(asked.error()));
     done(fail(
@@ -100,7 +101,7 @@ void StandbyKeeper::promote(AskPromotion ask, ChangeOrigin origin, Done<Unheard>
         "the primary cannot be told through its archive: {}; make sure that it is stopped, and give --without-archive",
         asked.error().detail));
   };
-  if (!ask.awaits_primary || !trial.is_standby()) return change({});
+  if (!awaits_primary || !trial.is_standby()) return change({});
   const Result<Place> opened = open_(trial.standby->place);
   if (!opened) return change(std::unexpected(opened.error()));
   opened->run(

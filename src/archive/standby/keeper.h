@@ -16,7 +16,7 @@ class StandbyKeeper {
 
   // Both run on any node, and succeed once the catalog has the change.
   void begin(const std::string& place, ChangeOrigin origin, Done<Unheard> done);
-  void promote(AskPromotion ask, ChangeOrigin origin, Done<Unheard> done);
+  void promote(bool awaits_primary, ChangeOrigin origin, Done<Unheard> done);
 
   // Nothing unless this node follows the archive.
   std::optional<ArchiveReport> report() const;

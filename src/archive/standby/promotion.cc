@@ -3,19 +3,12 @@
 namespace th::archive {
 namespace {
 
-constexpr Duration kNotableSilence = 5s;
-// Should the operator be wrong, most primaries answer within this: across a failover, or with two requests of 6 s each.
+// A primary that is alive answers the mark within this time: across a failover, or with two requests of 6 s each.
 constexpr Duration kLeastSilence = 15s;
 constexpr Duration kMostSilence = 60s;
 constexpr Duration kPauseCountsFor = 10min;
 
 }  // namespace
-
-std::unexpected<Error> primary_silent() {
-  return fail(Code::unavailable, "primary_silent",
-              "the primary has not answered, and may be dead, slow or cut off, or have paused or stopped its archive; "
-              "to do without its last writes, run: tallyhost promote --primary-is-gone");
-}
 
 void Promotion::note_head(const Stretch& stretch, Instant began, Instant ended, bool is_asked) {
   if (is_asked && !goal_) goal_ = stretch.latest;
@@ -30,21 +23,19 @@ void Promotion::note_head(const Stretch& stretch, Instant began, Instant ended, 
 
 Duration Promotion::silence_of_the_dead() const { return std::clamp(2 * longest_pause_, kLeastSilence, kMostSilence); }
 
-Result<Promotion::Step> Promotion::next(const Stretch& stretch, const Catalog& primary, const Standby& standby) const {
+Result<Promotion::Step> Promotion::next(const Stretch& stretch, const Catalog& primary, bool awaits_primary) const {
   if (!goal_ || !stretch.end || !(stretch.is_latest || stretch.end->point.epoch >= *goal_)) return Step::read_on;
-  if (!standby.awaits_primary) return Step::end;
+  if (!awaits_primary) return Step::end;
   if (!marked_at_) return Step::ask_primary;
   if (!stretch.is_latest) return Step::read_on;
   const std::optional<Epoch> last_write = stretch.marks.handed_over;
   if (last_write && *last_write <= stretch.end->point.epoch) return Step::end_with_all;
   const bool has_stopped = last_write || *primary.has_handed_over;
   if (stretch.marks.is_stopped && !has_stopped) return archive_stopped();
-  const Duration silence = same_until_ - std::max(written_by_, *marked_at_);
-  if (silence < (*standby.is_planned && !has_stopped ? kNotableSilence : silence_of_the_dead())) {
+  if (same_until_ - std::max(written_by_, *marked_at_) < silence_of_the_dead()) {
     if (primary.level >= kStandbyLevel) return Step::read_on;
     return fail(Code::unavailable, "old_primary", "the primary is too old to hand over, and must be stopped");
   }
-  if (!has_stopped && *standby.is_planned) return primary_silent();
   if (!has_stopped) return Step::end;
   return fail(Code::unavailable, "archive_behind",
               "the primary has handed over, but its last writes have yet to reach the archive");

@@ -8,8 +8,8 @@ namespace th::archive {
 // backlog or a new fill costs time and nothing else.
 //
 // The standby first catches up with what the archive had when the promotion was asked for. Only then is the primary
-// asked to hand over. After that it follows to the primary's last write. No silence tells a dead primary from a slow
-// one, so it does without that write only if the operator has said that the primary is gone, and the head stands still.
+// asked to hand over. After that it follows to the primary's last write, unless it finds the head the same for so long
+// that the primary must be dead.
 class Promotion {
  public:
   enum class Step : std::uint8_t { read_on, ask_primary, end, end_with_all };
@@ -18,7 +18,7 @@ class Promotion {
   void note_head(const Stretch& stretch, Instant began, Instant ended, bool is_asked);
   void note_mark(Instant now) { marked_at_ = now; }
   // The standby has applied that stretch, and has this catalog of the primary's. An error says what it waits for.
-  Result<Step> next(const Stretch& stretch, const Catalog& primary, const Standby& standby) const;
+  Result<Step> next(const Stretch& stretch, const Catalog& primary, bool awaits_primary) const;
 
  private:
   Duration silence_of_the_dead() const;
@@ -31,8 +31,5 @@ class Promotion {
   Duration longest_pause_{};
   Instant paused_at_;
 };
-
-// What a planned switch waits for while the archive does not change.
-std::unexpected<Error> primary_silent();
 
 }  // namespace th::archive
