@@ -14,6 +14,7 @@ namespace {
 
 constexpr Duration kGaugeInterval = 1s;
 constexpr Duration kStuckAfter = 2s;
+constexpr Duration kThriftLasts = 1s;
 // A replica that was contacted once and never learned its members has no one to ask whether it still belongs.
 constexpr Duration kOrphanedAfter = 30s;
 constexpr std::uint64_t kUnsyncedCargoBytes = 32_MiB;
@@ -304,7 +305,7 @@ void Replicas::Parts::tick() {
   if (log_is_late()) steward.make_way_for_quicker_logs();
   if (now >= beat_at) {
     beat_at = now + env.limits.heartbeat_interval;
-    peers.beat();
+    beat(now);
     shipper.tick();
     store.tick();
     machines.tick();
@@ -316,10 +317,19 @@ void Replicas::Parts::tick() {
     gauge.tick();
     disk_probe.tick();
     export_gauges();
-    for (Task& task : std::exchange(at_heartbeat, {})) task();
+    if (!is_odd_beat) {
+      for (Task& task : std::exchange(at_heartbeat, {})) task();
+    }
   }
   tick_at = std::min(beat_at, next_suspicion);
   ticker.start(tick_at - now, [this] { tick(); });
+}
+
+// Writes wait for a heartbeat only under wide waves, when a host's messages and syncs cost more than the writes' time.
+void Replicas::Parts::beat(Instant now) {
+  if (!at_heartbeat.empty()) thrifty_until = now + kThriftLasts;
+  is_odd_beat = !is_odd_beat && now < thrifty_until;
+  peers.beat(now < thrifty_until);
 }
 
 void Replicas::Parts::export_gauges() {

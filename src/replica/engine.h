@@ -68,12 +68,15 @@ struct Replicas::Parts {
   void announce(Replica& replica, LeaderHint hint);
   bool log_is_late() const;
   void tick();
+  void beat(Instant now);
   void export_gauges();
 
   Bus& bus;
   Timer ticker;
   Instant tick_at;
   Instant beat_at;
+  Instant thrifty_until = Instant::min();
+  bool is_odd_beat = false;
   Instant gauges_at;
 };
 

@@ -59,6 +59,7 @@ std::vector<Member> Nodes::members(const std::vector<NodeId>& nodes) const {
 
 void Nodes::boot(NodeId node) {
   Env& env = world.boot(node);
+  env.level = level;
   fake::Host& host = world.host(node);
   auto opened = Replicas::open(env, host.make<Bus>(env), [this, &env](GroupId group, const auto& folder, auto owner) {
     return std::make_shared<ListMachine>(env, group, folder, std::move(owner), history_);

@@ -92,6 +92,7 @@ class Nodes {
   std::map<NodeId, Member> members_;
 
  public:
+  Level level = kFirstLevel;  // Of the nodes that boot from now on.
   fake::World world;
 };
 

@@ -29,6 +29,8 @@ class Nerves {
   bool is_stall(Duration silence) const { return silence > 2 * limits_.heartbeat_interval; }
   // The silence after which a peer is suspected.
   Duration patience() const { return patience_at(level_); }
+  // Whether a peer that leaves out every other heartbeat may still stand still for Limits::suspect_after.
+  bool takes_half_pace() const { return patience() >= limits_.suspect_after + 2 * limits_.heartbeat_interval; }
 
  private:
   static constexpr int kHighestLevel = 4;

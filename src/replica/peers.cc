@@ -118,6 +118,7 @@ void Peers::receive(Peer& from, Batch& batch) {
   from.unwilling = batch.unwilling;
   from.cold = batch.cold;
   from.is_late = batch.is_late;
+  const Duration left_out = std::exchange(from.pace, *batch.pace).gives_half ? env_.limits.heartbeat_interval : 0us;
   if (std::exchange(from.room, batch.room) != batch.room) touch_led_groups(from);
 
   if (from.suspected && (fresh || restarted)) revive(from);
@@ -127,7 +128,7 @@ void Peers::receive(Peer& from, Batch& batch) {
     const Instant now = env_.loop.now();
     const Instant last = std::exchange(from.heard_at, now);
     // If this node has been stopped itself, its next tick says so.
-    if (was_awaited && !nerves_.is_stall(now - judged_at_)) note_silence(from.member.node, now - last);
+    if (was_awaited && !nerves_.is_stall(now - judged_at_)) note_silence(from.member.node, now - last - left_out);
   }
   if (batch.wants_echo) mark_due(from);
 }
@@ -237,14 +238,17 @@ Instant Peers::judge(Duration absence) {
   return next;
 }
 
-void Peers::beat() {
-  const Instant recently = env_.loop.now() - env_.limits.heartbeat_interval / 2;
+void Peers::beat(bool is_thrifty) {
+  is_thrifty_ = is_thrifty;
+  const Duration interval = env_.limits.heartbeat_interval;
+  const Instant now = env_.loop.now();
   for (auto& [member, peer] : peers_) {
     if (!peer.suspected && peer.echo.claims_version != peer.my_version) {
       peer.send_claims = true;
       ask_for_echo(peer);
     }
-    if ((watched(peer) || !peer.items.empty()) && peer.sent_at <= recently) {
+    const Duration least_silence = gets_half(peer) ? interval + interval / 10 : interval / 2;
+    if ((watched(peer) || !peer.items.empty()) && now - peer.sent_at >= least_silence) {
       peer.wants_echo |= peer.suspected;
       mark_due(peer);
     }
@@ -309,6 +313,7 @@ void Peers::send(Peer& peer) {
               .echo = {peer.run, peer.round, peer.their_version, peer.dissent},
               .items = peer.items};
   if (std::exchange(peer.send_claims, false)) batch.claims = peer.mine;
+  batch.pace.set(env_.level, {.takes_half = nerves_.takes_half_pace(), .gives_half = gets_half(peer)});
   bus_.send(peer.member.node, batch);
   peer.items.clear();
   peer.due = false;

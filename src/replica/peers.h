@@ -18,6 +18,7 @@ struct Peer {
   bool unwilling = false;
   bool cold = false;
   bool is_late = false;
+  Pace pace;
   Room room = Room::ample;
   Instant late_until;  // It was slow to acknowledge entries, so others get them first.
 
@@ -84,12 +85,14 @@ class Peers {
 
   // Suspects the silent, and returns when the next may be due. The node itself was not listening for `absence`.
   Instant judge(Duration absence);
-  void beat();
+  // With `is_thrifty`, peers that take half the pace get no more.
+  void beat(bool is_thrifty);
   void refresh_claims();
   void end_turn();
 
  private:
   bool watched(const Peer& peer) const { return !peer.mine.empty() || (!peer.theirs.empty() && !peer.suspected); }
+  bool gets_half(const Peer& peer) const { return is_thrifty_ && peer.pace.takes_half && !peer.suspected; }
   bool most_are_on_time() const;
   void note_silence(NodeId node, Duration silence);
   void start_watching(Peer& peer);
@@ -118,6 +121,7 @@ class Peers {
   std::uint64_t claims_shape_ = 0;
   bool unwilling_ = false;
   bool cold_ = false;
+  bool is_thrifty_ = false;
   Room room_ = Room::ample;
   std::map<Member, Peer> peers_;  // Never shrinks, so a Peer may be pointed to.
   std::vector<Peer*> due_;

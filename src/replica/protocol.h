@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/level.h"
 #include "raft/messages.h"
 #include "replica/generations.h"
 #include "replica/room.h"
@@ -35,6 +36,14 @@ struct Echo {
   std::vector<Claim> dissent;
 };
 
+// How often heartbeats go from the sender, and may come to it.
+struct Pace {
+  bool takes_half = false;  // It waits so long for a silent peer that every other heartbeat will do.
+  bool gives_half = false;  // The receiver has said so, and the next may be left out.
+
+  bool operator==(const Pace&) const = default;
+};
+
 // All that one node says to another in one turn. Every Batch is also a heartbeat and a fence round.
 struct Batch {
   static constexpr MessageKind kKind{100, Lane::consensus};
@@ -52,6 +61,7 @@ struct Batch {
   std::optional<std::vector<Claim>> claims;  // Sorted. Sent only until the version is echoed.
   Echo echo;
   std::string_view items;
+  Since<4, Pace> pace;
 };
 
 // Appends too large to go before heartbeats and fences. The reply only makes room for the next.
