@@ -76,9 +76,11 @@ void Proposer::submit(std::vector<Proposal> proposals, Instant deadline, Fn<void
   const auto batch = std::make_shared<Batch>(std::vector<Result<Bytes>>(proposals.size()), 0, now, deadline,
                                              patience_for(proposals, limits), std::move(done), std::move(given_up),
                                              std::move(gives_way));
-  if (now < waves_until_ && is_small_write(proposals, limits)) {
+  // A ride must leave the time to find it lost, and to try again.
+  const Duration ride_patience = batch->patience + 2 * wave_gap_;
+  if (now < waves_until_ && deadline - now >= 2 * ride_patience && is_small_write(proposals, limits)) {
     batch->ride = wave_gap_;
-    batch->patience += 2 * wave_gap_;
+    batch->patience = ride_patience;
   }
   const bool full = held_bytes_ >= limits.proposal_queue_bytes;
   for (std::size_t slot = 0; slot < proposals.size(); ++slot) {

@@ -123,6 +123,12 @@ TEST_F(Routing, AHostThatIsSlowWithABulkLoadIsAskedLessOften) {
   EXPECT_LE(messages_for(4_MiB), 2);
 }
 
+TEST_F(Routing, AWriteWithAShortDeadlineWaitsForNoWave) {
+  ASSERT_TRUE(bed_.submit(outsider_, {{kGroup, "first"}})[0]);
+  bed_.cluster(outsider_).proposer().follow_waves(100ms);
+  EXPECT_TRUE(bed_.submit(outsider_, {{kGroup, "x"}}, 100ms)[0]);
+}
+
 TEST_F(Routing, LostMessagesAreMadeUpFor) {
   bed_.world.net().conditions.loss = 0.1;
   bed_.world.net().conditions.duplication = 0.1;
