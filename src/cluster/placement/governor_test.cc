@@ -335,6 +335,20 @@ TEST(Leadership, ARollingRestartMakesNoWriteLate) {
   }
 }
 
+TEST(Leadership, AGatewayThatWasStoppedIsReadyOnlyWithItsGroups) {
+  TestBed bed;
+  bed.gateways = {4, 5, 6};
+  ASSERT_TRUE(bed.start(6, 12));
+  const std::size_t led = bed.led_by(5);
+  ASSERT_GT(led, 0);
+  bed.cluster(5).step_aside([&] { bed.world.after(20ms, [&] { bed.host(5).crash(); }); });
+  ASSERT_TRUE(bed.world.run_until([&] { return !bed.host(5).up(); }));
+  bed.world.run_for(300ms);
+  bed.boot(5);
+  ASSERT_TRUE(bed.world.run_until([&] { return bed.cluster(5).ready(); }, 3s));
+  EXPECT_EQ(bed.led_by(5), led);
+}
+
 TEST(Leadership, SteppingAsideLeavesNothingToElect) {
   TestBed bed;
   ASSERT_TRUE(bed.start(5, 100));

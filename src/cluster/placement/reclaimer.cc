@@ -19,6 +19,7 @@ Reclaimer::Reclaimer(Context context, Warmer& warmer, bool was_stopped)
       warmer_(warmer),
       started_at_(context.env.loop.now()),
       next_at_(started_at_ + (was_stopped ? 0us : context.env.limits.steady_after)) {
+  if (!was_stopped) back_by_ = started_at_;
   context.catalog.on_change([this] {
     away_.clear();
     std::erase_if(lent_, [this](GroupId group) { return !context_.catalog->prefers(group, context_.env.self); });
@@ -52,6 +53,13 @@ void Reclaimer::hand_over(NodeId to, const Reclaim& reclaim) {
     if (running_learners(*context_.catalog, *context_.replicas.status(group)).empty())
       context_.replicas.transfer(group, to);
   }
+}
+
+bool Reclaimer::is_back() {
+  const Instant now = context_.env.loop.now();
+  if (!back_by_) back_by_ = now + context_.env.limits.steady_after;
+  if (away_.empty()) back_by_ = now;
+  return now >= *back_by_;
 }
 
 bool Reclaimer::newly_started() const {

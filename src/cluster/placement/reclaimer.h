@@ -19,6 +19,10 @@ class Reclaimer {
   void set_preparer(Preparer preparer) { preparer_ = std::move(preparer); }
 
   bool preparing() const { return preparing_ && willing_; }
+  // Whether a node that was stopped on request has its groups back, or has tried for Limits::steady_after since this
+  // was first asked. The next node of a rolling restart would otherwise leave its own to the same stand-ins. It stays
+  // true.
+  bool is_back();
   void tick(bool willing);
   // The placement is about to give these nodes these groups. Returns whether this one is still warming up for that.
   bool prepare(const std::map<NodeId, std::vector<GroupId>>& to_lead);
@@ -56,6 +60,7 @@ class Reclaimer {
   std::optional<Instant> stumbled_at_;
   const Instant started_at_;
   Instant next_at_;
+  std::optional<Instant> back_by_;
 };
 
 }  // namespace th::cluster

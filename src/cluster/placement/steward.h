@@ -33,6 +33,7 @@ class Steward {
   // Whether this node has had all that it needs to serve. It stays true, so that an election does not take the node out
   // of a load balancer.
   bool has_caught_up();
+  bool is_back() { return reclaimer_.is_back(); }
   void set_loading(bool loading) { loading_ = loading; }
   void set_stocked(bool stocked) { stocked_ = stocked; }
   Stock stock() const { return stock_ ? stock_() : Stock(); }

@@ -74,7 +74,7 @@ bool Reporter::ready() {
   const Catalog& catalog = *context_.catalog;
   const Member self = context_.replicas.self();
   if (!joiner_.joined() || steward_.leaving() || catalog.find(self.node)->state == NodeState::removed) return false;
-  return steward_.has_caught_up() && !awaits_repair_;
+  return steward_.has_caught_up() && steward_.is_back() && !awaits_repair_;
 }
 
 Inspection Reporter::inspect() {
