@@ -55,6 +55,12 @@ void declare_options(CLI::App& app, Options& options) {
   app.add_option("--lost-gateways", options.zone.lost_gateways, "With --zone-loss: of four")->check(CLI::Range(1, 2));
   app.add_option("--calls", options.zone.calls_per_s, "With --zone-loss: calls a second")
       ->check(CLI::Range(1, 100'000));
+  const auto add_seconds = [&app](const char* name, Duration& time, const char* help) {
+    app.add_option_function<int>(name, [&time](int seconds) { time = seconds * 1s; }, help)->check(CLI::Range(0, 600));
+  };
+  add_seconds("--cut-seconds", options.zone.cut_lasts, "With --zone-loss: how long a cut lasts");
+  add_seconds("--spread-seconds", options.zone.spread,
+              "With --zone-loss: how long it takes to reach or leave all nodes");
   app.add_option("--trial", options.zone.seed, "With --zone-loss or --overload: the seed");
   mode->add_option("--overload", options.load.hosts, "Report how this many one-core hosts bear too many calls")
       ->check(CLI::Range(3, 300));
@@ -62,7 +68,8 @@ void declare_options(CLI::App& app, Options& options) {
       {"scans", Bottleneck::scans}, {"relays", Bottleneck::relays}, {"gateways", Bottleneck::gateways}};
   app.add_option("--bottleneck", options.load.bottleneck, "With --overload: what is full first")
       ->transform(CLI::CheckedTransformer(bottlenecks));
-  app.add_flag("--fleet", options.load.is_fleet, "With --overload: the main job's shape, on machines that lose time");
+  app.add_flag("--fleet", options.load.is_fleet,
+               "The main job's waves, and with --overload its machines, which lose time");
   app.add_option("--goodput", options.goodput, "With --overload: calls a second [found by search]");
   app.add_option("--only", options.load_cases, "With --overload: the cases to run [all]");
   app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));
@@ -174,6 +181,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   CLI11_PARSE(app, argc, argv);
   if (options.seed) return run_one(*options.seed, options) ? 0 : 1;
   if (!options.seeds.empty()) return run_many(options) ? 0 : 1;
+  options.zone.is_fleet = options.load.is_fleet;
   if (options.zone.hosts != 0) return report_zone_loss(options.zone) ? 0 : 1;
   if (options.load.hosts != 0) return report_overload(options) ? 0 : 1;
   return report_idle(options.idle_sizes) ? 0 : 1;

@@ -1,6 +1,7 @@
 #include "sim/zone_loss.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "sim/requests.h"
 #include "sim/stage.h"
@@ -14,8 +15,8 @@ constexpr Duration kDeadline = 800ms;
 constexpr Duration kHedgeAfter = 400ms;
 constexpr Duration kShunned = 1s;
 constexpr Duration kWarmUp = 3s;
-constexpr Duration kCutLasts = 6s;
-constexpr Duration kWatched = 20s;  // Long enough for the zone to take its groups back.
+constexpr Duration kFleetsWaveGap = 60ms;
+constexpr Duration kWatchedAfter = 14s;  // Long enough for the zone to take its groups back.
 constexpr Duration kWriteGap = 50ms;
 constexpr std::size_t kRowsPerWrite = 100;
 
@@ -26,7 +27,11 @@ class Trial {
         stage_(
             trial.seed,
             {.nodes = trial.hosts + kGateways, .gateways = kGateways, .partitions = 4 * trial.hosts, .zones = kZones}) {
-    if (trial.forces_relays) world_.limits().relay_from_hosts = 48;
+    if (trial.is_fleet) {
+      world_.limits().wave_gap = std::chrono::duration_cast<Duration>(kFleetsWaveGap / std::sqrt(trial.hosts));
+    } else if (trial.forces_relays) {
+      world_.limits().relay_from_hosts = 48;
+    }
   }
 
   Result<ZoneLoss> run() {
@@ -41,17 +46,18 @@ class Trial {
       bed_.host(id).pace.socket_write = id.value <= kGateways ? 30us : 150us;  // A gateway has IO threads.
     }
     fault_at_ = world_.elapsed() + kWarmUp;
+    const Duration watched = trial_.cut_lasts + trial_.spread + kWatchedAfter;
     const Duration call_gap = Duration(1s) / trial_.calls_per_s;
-    for (Duration at{}; at < kWarmUp + kWatched; at += call_gap) world_.after(at, [this] { call(); });
-    for (Duration at{}; at < kWarmUp + kWatched; at += kWriteGap) world_.after(at, [this] { write(); });
+    for (Duration at{}; at < kWarmUp + watched; at += call_gap) world_.after(at, [this] { call(); });
+    for (Duration at{}; at < kWarmUp + watched; at += kWriteGap) world_.after(at, [this] { write(); });
     world_.run_for(kWarmUp);
     strike();
-    for (Duration at{}; at < kCutLasts; at += 10ms) {
+    for (Duration at{}; at < trial_.cut_lasts; at += 10ms) {
       world_.after(at, [this, at] {
         if (!all_groups_led()) loss_.until_led = at + 10ms;
       });
     }
-    world_.run_for(kWatched + kDeadline);
+    world_.run_for(watched + kDeadline);
     for (auto& [second, times] : took_) {
       std::ranges::sort(times);
       loss_.seconds[second].median = times[times.size() / 2];
@@ -70,6 +76,10 @@ class Trial {
     bool ended = false;
   };
   using CallPtr = std::shared_ptr<Call>;
+  struct Cut {
+    Duration from;
+    Duration until;
+  };
 
   bool is_lost(NodeId id) const { return id.value % kZones == (trial_.lost_gateways == 2 ? 1 : 0); }
 
@@ -87,19 +97,33 @@ class Trial {
       if (is_lost(id) && trial_.fault == ZoneFault::without_power) bed_.host(id).power_loss();
     }
     if (trial_.fault != ZoneFault::cut_off) return;
+    const auto draw = [this] { return trial_.spread > 0us ? bed_.random().between(0us, trial_.spread) : 0us; };
+    for (const NodeId id : bed_.nodes()) cuts_[id] = {draw(), trial_.cut_lasts + draw()};
     fake::Net& net = bed_.net();
-    for_each_crossing_link([&net](NodeId a, NodeId b) { net.cut(a, b); });
+    const Limits& limits = world_.limits();
+    for_each_crossing_link([&](NodeId a, NodeId b) {
+      const Duration from = cut_of(a, b).from;
+      from == 0us ? net.cut(a, b) : void(world_.after(from, [&net, a, b] { net.cut(a, b); }));
+    });
     // Real nodes give up on their silent connections, and then on each attempt to connect.
-    for (Duration at = world_.limits().peer_silence; at < kCutLasts; at += world_.limits().peer_connect_timeout) {
-      world_.after(at, [this, &net] { for_each_crossing_link([&net](NodeId a, NodeId b) { net.reset(a, b); }); });
+    for (Duration at = limits.peer_silence; at < trial_.cut_lasts + trial_.spread; at += limits.peer_connect_timeout) {
+      world_.after(at, [this, &net, &limits, at] {
+        for_each_crossing_link([&](NodeId a, NodeId b) {
+          if (const Cut cut = cut_of(a, b); at >= cut.from + limits.peer_silence && at < cut.until) net.reset(a, b);
+        });
+      });
     }
     // An attempt that began just before the end still fails, so the links come back one by one.
-    for_each_crossing_link([this, &net](NodeId a, NodeId b) {
-      world_.after(kCutLasts + bed_.random().between(0us, world_.limits().peer_connect_timeout), [&net, a, b] {
+    for_each_crossing_link([&](NodeId a, NodeId b) {
+      world_.after(cut_of(a, b).until + bed_.random().between(0us, limits.peer_connect_timeout), [&net, a, b] {
         net.heal(a, b);
         net.reset(a, b);
       });
     });
+  }
+
+  Cut cut_of(NodeId a, NodeId b) const {
+    return {std::min(cuts_.at(a).from, cuts_.at(b).from), std::max(cuts_.at(a).until, cuts_.at(b).until)};
   }
 
   bool all_groups_led() {
@@ -169,6 +193,7 @@ class Trial {
   unsigned calls_ = 0;
   std::map<std::int64_t, std::vector<Duration>> took_;  // By second.
   std::map<NodeId, Duration> shunned_until_;
+  std::map<NodeId, Cut> cuts_;
   Stage stage_;  // After what its pending requests use.
   Testbed& bed_ = stage_.bed;
   fake::World& world_ = bed_.world();

@@ -9,8 +9,7 @@ namespace th::sim {
 
 enum class ZoneFault : std::uint8_t { killed, without_power, cut_off };
 
-// A third of the hosts, and the gateways among them, fail at once. A cut heals after six seconds, and never parts the
-// client from a gateway.
+// A third of the hosts, and the gateways among them, fail at once. A cut never parts the client from a gateway.
 struct ZoneTrial {
   std::uint64_t seed = 1;
   std::uint32_t hosts = 60;
@@ -18,6 +17,9 @@ struct ZoneTrial {
   ZoneFault fault = ZoneFault::cut_off;
   unsigned calls_per_s = 100;
   bool forces_relays = true;  // By default, so few hosts are asked directly.
+  bool is_fleet = false;      // Without relays, and with the waves of 300 hosts.
+  Duration cut_lasts = 6s;
+  Duration spread{};  // A cut and its end take up to this long to reach each node's links.
 };
 
 struct ZoneLoss {
