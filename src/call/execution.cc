@@ -517,6 +517,7 @@ void Execution::reduce(Bytes partial) {
   account_for_plan(reduced ? reduced->took : 0us);
   doing_ = "running the reducer";
   gather_.reset();
+  scatter_->discard_replies();
   scatter_.reset();
   if (reduced && (reduced->next || !deserves_more(reduced->next.error()))) return follow(std::move(reduced->next));
   if (reduced) parts_.guests.note_stopped(scope_.flow, Scheduler::Place::front);

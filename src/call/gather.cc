@@ -48,7 +48,7 @@ Gather::Gather(Env& env, Waves& waves, Scatter& scatter, const abi::Budget& budg
       replies.emplace_back(*report->partial);
       context.rows += report->rows;
     }
-    return work.combiner.start(replies, forecast, context);
+    return work.combiner->start(replies, forecast, context);
   });
 }
 
@@ -58,16 +58,25 @@ Gather::~Gather() {
 }
 
 void Gather::step(Fn<Result<Combiner::Step>(Work&)> compute) {
-  offload_([work = work_, compute = std::move(compute)]() mutable { return compute(*work); },
-           [work = work_](Result<Combiner::Step> step) {
-             if (work->owner != nullptr) work->owner->on_step(std::move(step));
-           });
+  offload_(
+      [work = work_, compute = std::move(compute)]() mutable {
+        Result<Combiner::Step> step = compute(*work);
+        // Otherwise the loop would free what this thread has in its cache.
+        if (step && std::holds_alternative<Combiner::Finished>(*step)) {
+          work->combiner.reset();
+          work->reports.clear();
+        }
+        return step;
+      },
+      [work = work_](Result<Combiner::Step> step) {
+        if (work->owner != nullptr) work->owner->on_step(std::move(step));
+      });
 }
 
 void Gather::on_step(Result<Combiner::Step> step) {
   if (!step) {
-    can_never_fit_ = work_->combiner.can_never_fit();
-    next_forecast_ = work_->combiner.next_forecast();
+    can_never_fit_ = work_->combiner->can_never_fit();
+    next_forecast_ = work_->combiner->next_forecast();
     if (next_forecast_) count_rerun(env_, focus_of(*next_forecast_));
     return done_(std::unexpected(std::move(step).error()));
   }
@@ -129,7 +138,7 @@ void Gather::evict(std::uint32_t part) {
 void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
   if (!answer && is_too_large(answer.error())) {
     cancel_asks();
-    return step([error = std::move(answer).error()](Work& work) { return work.combiner.fall_back(error); });
+    return step([error = std::move(answer).error()](Work& work) { return work.combiner->fall_back(error); });
   }
   if (!answer) {
     const Code code = answer.error().code;
@@ -154,7 +163,7 @@ void Gather::on_answer(std::uint32_t tag, Result<Bytes> answer) {
     return;
   }
   watch_.reset();
-  step([](Work& work) { return work.combiner.resume(work.answers); });
+  step([](Work& work) { return work.combiner->resume(work.answers); });
 }
 
 void Gather::on_lost(std::uint32_t tag) { evict(asked_[tag].part); }

@@ -31,8 +31,8 @@ class Gather final : Waves::Asker {
  private:
   // Shared with the worker that runs the combiner's step.
   struct Work {
-    Gather* owner;  // Null once it has gone. Loop thread only.
-    Combiner combiner;
+    Gather* owner;                     // Null once it has gone. Loop thread only.
+    std::optional<Combiner> combiner;  // Until it has finished.
     std::vector<std::shared_ptr<const Report>> reports;
     std::vector<Bytes> answers;
   };

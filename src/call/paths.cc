@@ -134,9 +134,11 @@ std::vector<std::pair<NodeId, std::span<const NodeId>>> Paths::tour(std::int64_t
   return stops;
 }
 
+// A poll costs a host that has no order two messages, and a round costs one that has some at least as many. While a
+// zone is away or has yet to lead again, a wave reaches at most two hosts in three, and those have the most to do.
 std::vector<NodeId> Paths::direct_tour(std::int64_t reached) const {
   std::vector<NodeId> stops;
-  if (3 * reached < 2 * present_) return stops;
+  if (2 * reached < present_) return stops;
   for (const Host& host : std::span(hosts_).first(members_.size())) {
     if (!host.absent) stops.push_back(host.id);
   }
@@ -161,7 +163,8 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
     if (host.via) shun(host.id, now);
   }
   std::partial_sum(starts.begin(), starts.end(), starts.begin());
-  std::vector<std::uint32_t> sorted(wanted.size());
+  std::vector<std::uint32_t>& sorted = split.positions;
+  sorted.resize(wanted.size());
   for (std::size_t i = wanted.size(); i-- > 0;) sorted[--starts[ranks[i]]] = wanted[i].position;
   const std::vector<std::uint32_t> cuts = set_stand_ins_apart(wanted, ranks, starts, sorted);
   split.hosts += static_cast<std::uint32_t>(cuts.size());
@@ -176,9 +179,6 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
   const bool wide =
       prefer == Prefer::relays && members_.size() >= limits_.relay_from_hosts && split.hosts > cells_.size();
   split.shares.reserve(wide ? cells_.size() : split.hosts);
-  const auto targets_of = [&](std::uint32_t first, std::uint32_t last) {
-    return targets.select(std::span(sorted).first(last).subspan(first));
-  };
   for (std::uint32_t rank = 0, end = 0; rank < hosts_.size(); rank = end) {
     const Host& host = hosts_[rank];
     end = rank + 1;
@@ -191,12 +191,11 @@ Paths::Split Paths::split(const Targets& targets, std::span<const Wanted> wanted
     if (!for_its_cell && host.via && !is_shunned(host.via, now)) relay = host.via;
     if (!relay) {
       std::uint32_t first = starts[rank];
-      for_each_run(rank, [&](std::uint32_t last) {
-        split.shares.emplace_back(host.id, targets_of(std::exchange(first, last), last));
-      });
+      for_each_run(rank,
+                   [&](std::uint32_t last) { split.shares.emplace_back(host.id, std::exchange(first, last), last); });
       continue;
     }
-    Share& share = split.shares.emplace_back(relay, targets_of(starts[rank], starts[end]));
+    Share& share = split.shares.emplace_back(relay, starts[rank], starts[end]);
     share.is_detour = !for_its_cell;
     share.legs.reserve(end - rank);
     for (std::uint32_t leg = rank; leg < end; ++leg)

@@ -23,14 +23,20 @@ class Paths {
   // What one node is sent.
   struct Share {
     NodeId node;
-    Targets targets;
+    std::uint32_t begin = 0;  // In Split::positions.
+    std::uint32_t end = 0;
     std::vector<Leg> legs;   // Empty unless the node is to relay.
     bool is_detour = false;  // The node relays for one host, which has been shunned.
   };
   struct Split {
     std::vector<Share> shares;
+    std::vector<std::uint32_t> positions;  // In the targets, share by share.
     std::uint32_t hosts = 0;
     bool lacks_a_relay = false;  // The hosts of a cell are asked one by one, since all of them are shunned.
+
+    std::span<const std::uint32_t> positions_of(const Share& share) const {
+      return std::span(positions).first(share.end).subspan(share.begin);
+    }
   };
   // A position in a plan's targets, and where that partition's leader is thought to be.
   struct Wanted {

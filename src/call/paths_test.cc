@@ -32,14 +32,16 @@ class PathsTest : public testing::Test {
   std::map<NodeId, NodeId> split(Paths::Prefer prefer = Paths::Prefer::relays) {
     std::map<NodeId, NodeId> via;
     std::map<std::uint32_t, NodeId> reached;
-    for (Paths::Share& share : paths.split(targets, wanted, prefer, now).shares) {
-      const auto& partitions = share.targets.partitions;
+    Paths::Split all = paths.split(targets, wanted, prefer, now);
+    for (Paths::Share& share : all.shares) {
+      const Targets chosen = targets.select(all.positions_of(share));
+      const auto& partitions = chosen.partitions;
       if (share.legs.empty()) share.legs = {{share.node, static_cast<std::uint32_t>(partitions.size())}};
       for (std::size_t leg = 0; leg < share.legs.size(); ++leg) {
         via[share.legs[leg].host] = share.node;
         for (std::uint32_t i = leg_begin(share.legs, leg); i < share.legs[leg].end; ++i) {
           EXPECT_TRUE(reached.emplace(partitions[i].value, share.legs[leg].host).second);
-          EXPECT_EQ(std::get<std::vector<std::int64_t>>(*share.targets.keys)[i], 10 * partitions[i].value);
+          EXPECT_EQ(std::get<std::vector<std::int64_t>>(*chosen.keys)[i], 10 * partitions[i].value);
         }
       }
     }
@@ -76,11 +78,11 @@ TEST_F(PathsTest, AStandInGetsWhatItInheritsFromEachHostApart) {
     std::set<std::vector<std::uint32_t>> runs;
     const Paths::Split all = paths.split(targets, wanted, Paths::Prefer::relays, now);
     for (const Paths::Share& share : all.shares) {
-      const std::vector<Leg> whole{{share.node, static_cast<std::uint32_t>(share.targets.partitions.size())}};
+      const std::vector<Leg> whole{{share.node, share.end - share.begin}};
       std::uint32_t at = 0;
       for (const Leg& leg : share.legs.empty() ? whole : share.legs) {
         std::vector<std::uint32_t> run;
-        for (; at < leg.end; ++at) run.push_back(share.targets.partitions[at].value);
+        for (; at < leg.end; ++at) run.push_back(targets.partitions[all.positions_of(share)[at]].value);
         runs.insert(run);
       }
     }

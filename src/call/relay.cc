@@ -30,14 +30,8 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     timer_ = env_.loop.start_timer(Duration(order_.time_left_us), [self = shared_from_this()] { self->conclude(); });
     relay_.errands_[{box_.coordinator(), order_.id}] = this;
     relay_.waves_.hold_replies(box_.hold());
-    for (std::uint32_t leg = 0; leg < legs_.size(); ++leg) {
-      Targets targets = order_.targets.select(std::views::iota(leg_begin(order_.legs, leg), order_.legs[leg].end));
-      Order part{{}, order_.time_left_us, order_.sources, order_.job, std::move(targets), {}, order_.witnessed};
-      part.priority = order_.priority;
-      part.pin = order_.pin;
-      report_.relayed_bytes += part.size_bytes();
-      legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, std::move(part), *this, leg);
-    }
+    for (std::uint32_t leg = 0; leg < legs_.size(); ++leg)
+      legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, /*legs=*/0, *this, leg);
   }
 
   // With what the legs have given so far.
@@ -80,9 +74,18 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
     Report report;
   };
 
-  void on_report(std::uint32_t tag, Report report) override {
+  Order order_of(std::uint32_t leg) override {
+    Targets targets = order_.targets.select(std::views::iota(leg_begin(order_.legs, leg), order_.legs[leg].end));
+    Order part{{}, order_.time_left_us, order_.sources, order_.job, std::move(targets), {}, order_.witnessed};
+    part.priority = order_.priority;
+    part.pin = order_.pin;
+    report_.relayed_bytes += part.size_bytes();
+    return part;
+  }
+
+  void on_report(std::uint32_t tag, std::shared_ptr<Report> report) override {
     report_.last_host = order_.legs[tag].host;
-    legs_[tag] = {{}, std::move(report)};
+    legs_[tag] = {{}, std::move(*report)};
     if (--open_legs_ == 0 || legs_[tag].report.ends_call()) conclude();
   }
 

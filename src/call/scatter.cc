@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRetryStep = 4ms;  // Each retry of a call waits this much longer than the last: its budget.
 constexpr std::size_t kNamedPartitions = 16;
 constexpr std::size_t kMostPartsOfAShare = 16;
+constexpr std::size_t kRepliesWorthAWorker = 32;
 // A host that is told of so many others finds no room for a key in its share of the caps.
 constexpr std::uint32_t kCountlessSources = 1U << 24;
 
@@ -145,8 +146,9 @@ std::uint64_t Scatter::least_bytes_as_planned() const {
 void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Prefer prefer) {
   if (positions.empty()) return;
   std::vector<Paths::Wanted> wanted(positions.size());
-  std::ranges::transform(positions, wanted.begin(), [this](std::uint32_t position) {
-    const Way way = router_.way(group_of(plan_.targets.partitions[position]));
+  std::ranges::transform(positions, wanted.begin(), [&, has_detours = router_.has_detours()](std::uint32_t position) {
+    const GroupId group = group_of(partitions()[position]);
+    const Way way = has_detours ? router_.way(group) : Way{router_.leader(group)};
     // A call that has lost time already does not try a link that the router has given up.
     if (way.via && retries_ > 0) waves_.paths().shun(way.to, env_.loop.now());
     return Paths::Wanted{position, way.to, way.via};
@@ -154,8 +156,10 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   // Stored sums belong to single partitions. For those, a second order would only cost the stand-in time.
   const bool sets_apart = grouping_ == Grouping::stand_ins_apart && !plan_.targets.keys &&
                           (router_.hosts_keep_sets() || plan_.is_composite || scope_.is_query);
+  const std::span<const NodeId> planned = router_.preferred_leaders(*scope_.catalog);
   for (Paths::Wanted& one : wanted) {
-    const NodeId preferred = preferred_leader(partitions()[one.position]);
+    const PartitionId partition = partitions()[one.position];
+    const NodeId preferred = planned.empty() ? preferred_leader(partition) : planned[group_of(partition).value];
     if (one.host == preferred) continue;
     stood_in_for_.insert(preferred);
     if (sets_apart) one.in_place_of = preferred;
@@ -164,25 +168,35 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);
   sources_ = std::max(sources_, split.hosts);
   lacked_a_relay_ |= split.lacks_a_relay;
-  for (auto& [node, targets, legs, is_detour] : split.shares) {
-    // If this relay fails too, the router then knows a follower that will do.
-    if (is_detour) router_.doubt(group_of(targets.partitions.front()));
+  for (Paths::Share& share : split.shares) {
     const auto tag = static_cast<std::uint32_t>(parts_.size());
-    Part& part = parts_.emplace_back(node);
-    part.partitions.assign(targets.partitions.begin(), targets.partitions.end());
-    part.legs = legs;
+    Part& part = parts_.emplace_back(share.node, static_cast<std::uint32_t>(positions_.size()) + share.begin);
+    for (const std::uint32_t position : split.positions_of(share)) part.partitions.push_back(partitions()[position]);
+    // If this relay fails too, the router then knows a follower that will do.
+    if (share.is_detour) router_.doubt(group_of(part.partitions.front()));
+    part.legs = std::move(share.legs);
     part.asked = now;
-    Order order{{}, (deadline_ - now).count(), sources_, plan_.job, std::move(targets), std::move(legs)};
-    order.witnessed = !order.legs.empty() && retries_ == 0;
-    order.priority = scope_.priority;
-    if (pinning_ != nullptr) pinning_->add_to(order, node);
-    other_bytes_ += order.size_bytes();
-    part.ask = waves_.order(node, std::move(order), *this, tag);
+    part.ask = waves_.order(share.node, part.legs.size(), *this, tag);
   }
+  if (plan_.targets.keys) positions_.insert(positions_.end(), split.positions.begin(), split.positions.end());
   if (first_orders_ > 0) return;
   first_orders_ = parts_.size();
   waves_.tell_departure(departed_);
   timing_.gap_us = count_us(waves_.rest_of_gap());
+}
+
+Order Scatter::order_of(std::uint32_t tag) {
+  const Part& part = parts_[tag];
+  Order order{{}, (deadline_ - part.asked).count(), sources_, plan_.job, {}, part.legs};
+  if (plan_.targets.keys) {
+    order.targets = plan_.targets.select(std::span(positions_).subspan(part.first_position, part.partitions.size()));
+  } else {
+    order.targets.partitions.assign(part.partitions.begin(), part.partitions.end());
+  }
+  order.priority = scope_.priority;
+  if (pinning_ != nullptr) pinning_->add_to(order, part.host);
+  other_bytes_ += order.size_bytes();
+  return order;
 }
 
 // What a relay could not get is asked for directly, since only its link to the host may be at fault.
@@ -270,12 +284,12 @@ void Scatter::on_lost(std::uint32_t tag) {
   ask_again_later(part.partitions, part.host, Paths::Prefer::relays);
 }
 
-void Scatter::on_report(std::uint32_t tag, Report report) {
+void Scatter::on_report(std::uint32_t tag, std::shared_ptr<Report> report) {
   Part& part = parts_[tag];
   part.ask = {};
-  last_host_ = report.last_host ? report.last_host : part.host;
-  for (const Declined& declined : report.declined) router_.learn(group_of(declined.partition), declined.hint);
-  const KeptId kept = report.kept;
+  last_host_ = report->last_host ? report->last_host : part.host;
+  for (const Declined& declined : report->declined) router_.learn(group_of(declined.partition), declined.hint);
+  const KeptId kept = report->kept;
   Result<> taken = take(part, std::move(report));
   if (kept && !part.report) waves_.release({part.host, kept});
   if (!taken) return done_(std::move(taken));
@@ -286,7 +300,8 @@ void Scatter::on_report(std::uint32_t tag, Report report) {
   if (part.report && gate_.complete()) done_({});
 }
 
-Result<> Scatter::take(Part& part, Report report) {
+Result<> Scatter::take(Part& part, std::shared_ptr<Report> offered) {
+  Report& report = *offered;
   if (report.ends_call()) {
     Error& error = report.partial.error();
     failed_on_host_ = true;
@@ -302,7 +317,7 @@ Result<> Scatter::take(Part& part, Report report) {
     return {};
   }
   time(report);
-  part.report = std::make_shared<const Report>(std::move(report));
+  part.report = std::move(offered);
   // Combiner holds the call to the cap exactly. This stops far larger replies from piling up before that.
   if (received_bytes_ > 2 * scope_.budget.call_bytes + 1_MiB) {
     return fail(Code::budget, "partial_bytes", "the partials exceed the call's cap of {} bytes",
@@ -340,6 +355,17 @@ void Scatter::evict(std::uint32_t number) {
   std::vector<PartitionId> partitions;
   for (const Covered& covered : report->covered) partitions.push_back(covered.partition);
   ask_again_later(partitions, part.host, Paths::Prefer::relays);
+}
+
+void Scatter::discard_replies() {
+  if (parts_.size() < kRepliesWorthAWorker) return;
+  std::vector<std::shared_ptr<const Report>> reports;
+  reports.reserve(parts_.size());
+  for (Part& part : parts_) {
+    if (part.report && part.report->kept) waves_.release({part.host, part.report->kept});
+    reports.push_back(std::move(part.report));
+  }
+  env_.executor.post(Pool::request, [reports = std::move(reports)] {});
 }
 
 Error Scatter::explain_wait() const {

@@ -12,6 +12,7 @@
 #include "call/call.h"
 #include "call/gate.h"
 #include "call/pinning.h"
+#include "call/prefetch.h"
 #include "call/waves.h"
 
 namespace th {
@@ -22,7 +23,8 @@ class Scatter final : Waves::Asker {
  public:
   // One order and, once the gate has taken it, its reply.
   struct Part {
-    NodeId host;  // Or relay.
+    NodeId host;                       // Or relay.
+    std::uint32_t first_position = 0;  // In positions_.
     absl::InlinedVector<PartitionId, 6> partitions;
     std::vector<Leg> legs;
     AskId ask;  // While it is out.
@@ -60,6 +62,8 @@ class Scatter final : Waves::Asker {
   const std::vector<PartitionId>& partitions() const { return plan_.targets.partitions; }
   // Drops a taken reply whose kept tallies are gone, and asks for its partitions again.
   void evict(std::uint32_t number);
+  // Once the replies have been merged. Freeing hundreds of them is then left to a worker.
+  void discard_replies();
 
   // Whether any partition was asked for twice. There may then be more replies than hosts, with the same keys in each.
   bool asked_again() const { return !refused_.empty(); }
@@ -97,10 +101,11 @@ class Scatter final : Waves::Asker {
   void ask_waiting();
   void ask_for_rest(const Part& part);
   void ask_again_later(std::span<const PartitionId> partitions, NodeId failed_host, Paths::Prefer prefer);
-  Result<> take(Part& part, Report report);
+  Result<> take(Part& part, std::shared_ptr<Report> offered);
   void time(const Report& taken);
 
-  void on_report(std::uint32_t tag, Report report) override;
+  Order order_of(std::uint32_t tag) override;
+  void on_report(std::uint32_t tag, std::shared_ptr<Report> report) override;
   void prefetch(std::uint32_t tag) const override { prefetch_all(parts_[tag]); }
   void on_lost(std::uint32_t tag) override;
   std::span<const PartitionId> partitions_of(std::uint32_t tag) const override { return parts_[tag].led_partitions(); }
@@ -119,6 +124,7 @@ class Scatter final : Waves::Asker {
   Task on_leaderless_;  // May be null.
   Gate gate_;
   std::deque<Part> parts_;
+  std::vector<std::uint32_t> positions_;  // In the targets, part by part. Only if there are keys.
   std::uint32_t sources_;
   std::array<std::vector<std::uint32_t>, 2> waiting_;  // By Paths::Prefer: positions in the targets, to ask again.
   std::vector<bool> refused_;                          // By position: whether it ever had to wait. Sized on first use.

@@ -38,12 +38,12 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
       breaks_(env, bus),
       paths_(env.limits, env.self, env.loop.random()),
       witnesses_(env,
-                 [this](Report report, bool passed) {
-                   asks_.prefetch(report.id);
+                 [this](std::shared_ptr<Report> report, bool passed) {
+                   asks_.prefetch(report->id);
                    judged_.emplace_back(std::move(report), passed);
                  }),
-      last_id_(env.loop.random() >> 1),
-      in_flight_{last_id_, last_id_},
+      asks_(AskId(env.loop.random() >> 1)),
+      in_flight_{asks_.last_id(), asks_.last_id()},
       wave_timer_(env.loop),
       watch_timer_(env.loop),
       release_timer_(env.loop),
@@ -71,12 +71,12 @@ Waves::Waves(Env& env, Bus& bus, Cluster& cluster)
   });
 }
 
-AskId Waves::order(NodeId node, Order order, Asker& asker, std::uint32_t tag) {
+AskId Waves::order(NodeId node, std::size_t legs, Asker& asker, std::uint32_t tag) {
   Host& host = hosts_[node];
-  order.id = open_ask(node, host, asker, tag);
-  host.legs = std::max(host.legs, std::ssize(order.legs));
+  const AskId id = host.orders.emplace_back(open_ask(node, host, asker, tag));
+  host.legs = std::max(host.legs, static_cast<std::int64_t>(legs));
   if (host.legs > 0 && host.unsent_asks == kAsksInRelayTurn) hurry();
-  return host.outbox.orders.emplace_back(std::move(order)).id;
+  return id;
 }
 
 AskId Waves::question(NodeId node, Question question, Asker& asker, std::uint32_t tag) {
@@ -130,20 +130,20 @@ void Waves::send_old_releases() {
 AskId Waves::open_ask(NodeId node, Host& host, Asker& asker, std::uint32_t tag) {
   ++host.open_asks;
   ++host.unsent_asks;
-  last_id_ = last_id_.next();
-  asks_.emplace(last_id_, Ask{node, &asker, tag});
   list(node, host);
   schedule_wave();
-  return last_id_;
+  return asks_.add({node, tag, &host, &asker});
 }
 
+// One whose report waits for the witnesses stays in the table until then, as its tallies may have to be released.
 std::optional<Waves::Ask> Waves::close_ask(AskId id, NodeId from) {
-  const auto found = asks_.find(id);
-  if (found == asks_.end() || (from && found->second.host != from)) return std::nullopt;
-  const Ask ask = found->second;
-  asks_.erase(found);
-  if (!ask.host) return ask;
-  note_closed(id, hosts_[ask.host]);
+  Ask* const found = asks_.find(id);
+  if (!found || !found->asker || (from && (found->host != from || !found->owed_by))) return std::nullopt;
+  const Ask ask = *found;
+  found->asker = nullptr;
+  if (!ask.owed_by) return ask;
+  asks_.erase(id);
+  note_closed(id, *ask.owed_by);
   return ask;
 }
 
@@ -164,10 +164,9 @@ void Waves::cancel(AskId id) { close_ask(id, NodeId{}); }
 
 void Waves::withdraw(AskId id, Instant deadline) {
   const auto ask = close_ask(id, NodeId{});
-  if (!ask || !ask->host || env_.loop.now() + kWatchInterval >= deadline) return;
-  Host& host = hosts_[ask->host];
-  host.outbox.withdrawals.push_back(id);
-  list(ask->host, host);
+  if (!ask || !ask->owed_by || id > in_flight_.last || env_.loop.now() + kWatchInterval >= deadline) return;
+  ask->owed_by->outbox.withdrawals.push_back(id);
+  list(ask->host, *ask->owed_by);
 }
 
 void Waves::list(NodeId node, Host& host) {
@@ -182,18 +181,12 @@ void Waves::schedule_wave() {
   env_.loop.at_end_of_turn([this] { send_wave(); });
 }
 
-void Waves::add_poll(std::int64_t reached) {
+Witnesses::Opened Waves::add_relayed_poll(std::int64_t reached) {
   const auto stops = paths_.tour(reached, env_.loop.now());
-  const Witnesses::Opened opened = stops.empty() ? Witnesses::Opened() : witnesses_.open_poll();
+  if (stops.empty()) return {};
+  const Witnesses::Opened opened = witnesses_.open_poll();
   for (const auto& [relay, members] : stops) poll(relay, {env_.self, opened.id, {members.begin(), members.end()}});
-  for (const NodeId node : outgoing_) {
-    for (Order& order : hosts_[node].outbox.orders) {
-      if (order.legs.empty() || !order.witnessed) continue;
-      const auto ask = asks_.find(order.id);
-      order.witnessed = opened.id && ask != asks_.end();
-      if (order.witnessed) ask->second.poll = opened;
-    }
-  }
+  return opened;
 }
 
 Witnesses::Opened Waves::add_direct_poll(std::int64_t reached) {
@@ -204,23 +197,26 @@ Witnesses::Opened Waves::add_direct_poll(std::int64_t reached) {
   return opened;
 }
 
-void Waves::send(NodeId node, Wave& wave, Witnesses::Opened direct_poll) {
-  for (const Order& order : wave.orders) {
-    if (direct_poll.id) asks_.prefetch(order.id);
-    __builtin_prefetch(order.job.data());
-    __builtin_prefetch(order.job.data() + order.job.size());
-    __builtin_prefetch(order.targets.partitions.data());
+void Waves::send(NodeId node, Host& host, const Polls& polls) {
+  for (const AskId id : host.orders) asks_.prefetch(id);
+  for (const AskId id : host.orders) {
+    if (const Ask* const ask = asks_.find(id)) ask->asker->prefetch(ask->tag);
   }
-  for (Order& order : wave.orders) {
-    if (!direct_poll.id || !order.legs.empty()) continue;
-    const auto ask = asks_.find(order.id);
-    if (ask == asks_.end() || !ask->second.asker->takes_witnesses()) continue;
-    order.witnessed = true;
-    ask->second.poll = direct_poll;
+  for (const AskId id : host.orders) {
+    Ask* const ask = asks_.find(id);
+    if (!ask) continue;
+    Order& order = leaving_.emplace_back(ask->asker->order_of(ask->tag));
+    order.id = id;
+    if (ask->asker->takes_witnesses()) ask->poll = order.legs.empty() ? polls.direct : polls.relayed;
+    if (ask->poll.id) order.witnessed = true;
   }
+  host.orders.clear();
+  Wave& wave = host.outbox;
   wave.hold_us = hold_.count();
+  wave.orders.swap(leaving_);
   bus_.send(node, wave);
-  wave.orders.clear();
+  wave.orders.swap(leaving_);
+  leaving_.clear();
   wave.questions.clear();
   wave.releases.clear();
   wave.polls.clear();
@@ -237,9 +233,10 @@ void Waves::send_wave() {
   }
   const auto own_gap = std::chrono::duration_cast<Duration>(env_.limits.wave_gap * std::sqrt(reached));
   const bool is_wide = own_gap >= kWideGap;
-  if (relayed > 0) add_poll(relayed);
   const bool is_wide_and_direct = is_wide && 2 * relayed < reached;
-  const Witnesses::Opened direct_poll = is_wide_and_direct ? add_direct_poll(reached) : Witnesses::Opened();
+  Polls polls;
+  if (relayed > 0) polls.relayed = add_relayed_poll(relayed);
+  if (is_wide_and_direct) polls.direct = add_direct_poll(reached);
   wave_scheduled_ = false;
   const Instant now = env_.loop.now();
   for (const auto& departure : departures_) {
@@ -252,18 +249,18 @@ void Waves::send_wave() {
   // A reply may be held twice on its way, so a longer hold than this would feed on itself.
   const Duration hold = std::max(gap, std::min(now - in_flight_.sent, longest_gap) / 4);
   if (is_wide_and_direct && busy_) proposer_.follow_waves(longest_gap);
-  in_flight_ = {in_flight_.last, last_id_, 0, now, now + gap, now + longest_gap};
+  in_flight_ = {in_flight_.last, asks_.last_id(), 0, now, now + gap, now + longest_gap};
   // A host that is asked directly must speak up before it is doubted.
   hold_ = std::max(relayed > 0 ? hold : std::min(hold, env_.limits.heartbeat_interval), std::exchange(least_hold_, {}));
   for (const NodeId node : outgoing_) {
     Host& host = hosts_[node];
     host.listed = false;
     host.legs = 0;
+    if (!host.owes_reply()) host.heard = now;
     host.awaited = (std::exchange(host.unsent_asks, 0) + 1) / 2;
     in_flight_.awaited += host.awaited > 0 ? 1 : 0;
-    if (!host.owes_reply()) host.heard = now;
     if (!host.unpins.empty()) host.outbox.unpins.set(env_.level, std::exchange(host.unpins, {}));
-    send(node, host.outbox, direct_poll);
+    send(node, host, polls);
   }
   in_flight_.awaited -= in_flight_.awaited / kHostsForAStraggler;
   outgoing_.clear();
@@ -281,42 +278,45 @@ void Waves::on_replies(NodeId from, Replies replies) {
   }
   if (!replies.reports.empty() && Duration(*replies.reports.back().queue_us) > env_.limits.doubt_host_after / 2)
     host.mistrusted_until = host.heard + env_.limits.give_up_host_after;
-  for (Report& report : replies.reports) on_report(from, std::move(report));
+  for (Report& report : replies.reports) on_report(from, report, host.heard);
   review_witnessed();
   for (Answer& answer : replies.answers) {
     if (const auto ask = close_ask(answer.id, from)) ask->asker->on_answer(ask->tag, std::move(answer.bytes));
   }
 }
 
-void Waves::on_report(NodeId from, Report report) {
-  const auto ask = close_ask(report.id, from);
-  if (!ask) {
+void Waves::on_report(NodeId from, Report& report, Instant now) {
+  Ask* const ask = asks_.find(report.id);
+  if (!ask || ask->host != from || !ask->owed_by || report.id > in_flight_.last) {
     TH_PROBE("late_report_dropped");
     if (report.kept) release({from, report.kept});
     return;
   }
   if (report.kept && !report.partial) release({from, std::exchange(report.kept, {})});
-  if (!ask->poll.id) return ask->asker->on_report(ask->tag, std::move(report));
-  asks_.emplace(report.id, Ask{{}, ask->asker, ask->tag});
-  if (report.kept) keepers_.emplace(report.id, from);
-  witnesses_.hold(std::move(report), ask->poll);
+  auto shared = std::make_shared<Report>(std::move(report));
+  if (ask->poll.id) {
+    note_closed(shared->id, *std::exchange(ask->owed_by, nullptr));
+    return witnesses_.hold(std::move(shared), ask->poll, now);
+  }
+  const Ask closed = *close_ask(shared->id, from);
+  closed.asker->on_report(closed.tag, std::move(shared));
 }
 
 void Waves::review_witnessed() {
   witnesses_.review();
   for (const auto& [report, passed] : judged_) {
-    if (const auto ask = asks_.find(report.id); ask != asks_.end()) ask->second.asker->prefetch(ask->second.tag);
-    __builtin_prefetch(report.covered.data());
+    if (const Ask& ask = *asks_.find(report->id); ask.asker) ask.asker->prefetch(ask.tag);
   }
   for (auto& [report, passed] : judged_) on_witnessed(std::move(report), passed);
   judged_.clear();
 }
 
-void Waves::on_witnessed(Report report, bool passed) {
-  const auto ask = close_ask(report.id, NodeId{});
-  const auto keeper = keepers_.extract(report.id);
-  if (keeper && !(ask && passed)) release({keeper.mapped(), report.kept});
-  if (ask) ask->asker->on_report(ask->tag, passed ? std::move(report) : Report{.declined = std::move(report.declined)});
+void Waves::on_witnessed(std::shared_ptr<Report> report, bool passed) {
+  const Ask ask = *asks_.find(report->id);
+  asks_.erase(report->id);
+  if (report->kept && !(ask.asker && passed)) release({ask.host, report->kept});
+  if (!passed) *report = Report{.declined = std::move(report->declined)};
+  if (ask.asker) ask.asker->on_report(ask.tag, std::move(report));
 }
 
 void Waves::watch() {
@@ -352,7 +352,7 @@ void Waves::watch() {
   // has. Those for what it keeps do not lose their place there, which goes by their deadline.
   if (!halting.empty() && now < leader_changed_at_ + env_.limits.give_up_host_after) take_back_moved(halting);
   if (!outgoing_.empty()) schedule_wave();
-  if (!asks_.empty() || !keepers_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
+  if (!asks_.empty()) watch_timer_.start(kWatchInterval, [this] { watch(); });
 }
 
 bool Waves::has_moved(const Ask& ask) const {
@@ -377,19 +377,18 @@ bool Waves::is_hopeless(const Ask& ask, Duration silence) {
 
 std::vector<AskId> Waves::asks_of(const absl::flat_hash_set<NodeId>& hosts) const {
   std::vector<AskId> ids;
-  for (const auto& [id, ask] : asks_) {
-    if (hosts.contains(ask.host)) ids.push_back(id);
-  }
-  std::ranges::sort(ids);
+  asks_.for_each([&](AskId id, const Ask& ask) {
+    if (ask.owed_by && hosts.contains(ask.host)) ids.push_back(id);
+  });
   return ids;
 }
 
 void Waves::take_back_moved(const absl::flat_hash_set<NodeId>& hosts) {
   for (const AskId id : asks_of(hosts)) {
-    const auto found = asks_.find(id);
-    if (found == asks_.end() || !has_moved(found->second)) continue;
+    const Ask* const found = asks_.find(id);
+    if (!found || !has_moved(*found)) continue;
     TH_PROBE("order_taken_back");
-    const Ask ask = found->second;
+    const Ask ask = *found;
     withdraw(id, Instant::max());
     ask.asker->on_lost(ask.tag);
   }
@@ -397,7 +396,7 @@ void Waves::take_back_moved(const absl::flat_hash_set<NodeId>& hosts) {
 
 void Waves::lose(const absl::flat_hash_set<NodeId>& hosts, Fn<bool(const Ask&)> lost) {
   std::vector<AskId> ids = asks_of(hosts);
-  std::erase_if(ids, [&](AskId id) { return !lost(asks_.at(id)); });
+  std::erase_if(ids, [&](AskId id) { return !lost(*asks_.find(id)); });
   for (const AskId id : ids) {
     const auto ask = close_ask(id, NodeId{});
     if (!ask) continue;  // Its call ended over an earlier loss.

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
 #include <vector>
 
+#include "call/ask_table.h"
 #include "call/paths.h"
 #include "call/trail.h"
 #include "call/witnesses.h"
@@ -18,13 +18,6 @@ class Counter;
 
 namespace th {
 
-// A coordinator writes a call's orders host by host, and takes a host's reports call by call. So with hundreds of
-// hosts, each step would wait for memory.
-inline void prefetch_all(const auto& object) {
-  __builtin_prefetch(&object);
-  __builtin_prefetch(reinterpret_cast<const char*>(&object + 1) - 1);
-}
-
 // Carries orders and questions to hosts and their replies back, in one message a host for all calls. Loop thread only.
 //
 // A lone call leaves at once. Under load one wave is in flight: the next leaves when four nodes in five have answered
@@ -36,9 +29,11 @@ class Waves {
   class Asker {
    public:
     virtual ~Asker() = default;
+    // As the order leaves. It must not call the waves.
+    virtual Order order_of(std::uint32_t /*tag*/) { return {}; }
     // It has to release the report's kept tallies.
-    virtual void on_report(std::uint32_t /*tag*/, Report /*report*/) {}
-    // The report is about to come.
+    virtual void on_report(std::uint32_t /*tag*/, std::shared_ptr<Report> /*report*/) {}
+    // The order is about to leave, or its report to come.
     virtual void prefetch(std::uint32_t /*tag*/) const {}
     virtual void on_answer(std::uint32_t /*tag*/, Result<Bytes> /*answer*/) {}
     // The partitions that a host was asked for directly. If it is silent and one of them has a new leader, the ask is
@@ -47,7 +42,7 @@ class Waves {
     virtual std::span<const PartitionId> partitions_of(std::uint32_t /*tag*/) const { return {}; }
     // Whether a partition of an ask to or by a relay has a new leader. A silent node is then given up sooner.
     virtual bool has_moved(std::uint32_t /*tag*/) const { return false; }
-    // Whether its direct orders may do without a round, if their wave gets a poll.
+    // Whether its orders may do without a round, if their wave gets a poll.
     virtual bool takes_witnesses() const { return false; }
     // At each look, while the node of such an ask is silent.
     virtual void on_silence(std::uint32_t /*tag*/) {}
@@ -63,10 +58,10 @@ class Waves {
   // For other coordinators.
   void on_testimony(Fn<void(Testimony)> listener) { testimony_listener_ = std::move(listener); }
 
-  // These set the id. The asker hears once, unless it cancels, which it must do before it is destroyed.
-  // An order with legs stays `witnessed` only if its wave gets a poll, and one without becomes so if its asker takes
-  // witnesses. Its report then waits for them.
-  AskId order(NodeId node, Order order, Asker& asker, std::uint32_t tag);
+  // These give the id. The asker hears once, unless it cancels, which it must do before it is destroyed.
+  // An order is made only as it leaves, so that it is encoded and freed while it is in the cache. It becomes
+  // `witnessed` if its wave gets a poll and its asker takes witnesses. Its report then waits for them.
+  AskId order(NodeId node, std::size_t legs, Asker& asker, std::uint32_t tag);
   AskId question(NodeId node, Question question, Asker& asker, std::uint32_t tag);
   // Has `when` set as the next wave leaves, unless it is gone by then.
   void tell_departure(std::weak_ptr<Instant> when) { departures_.push_back(std::move(when)); }
@@ -91,28 +86,34 @@ class Waves {
 
  private:
   struct Host {
-    Wave outbox;
-    bool listed = false;    // In outgoing_.
-    std::int64_t legs = 0;  // The most of any order in the outbox.
+    std::vector<AskId> orders;  // For the next wave.
+    bool listed = false;        // In outgoing_.
+    std::int64_t legs = 0;      // The most of any order in the outbox.
     std::size_t open_asks = 0;
     std::size_t unsent_asks = 0;
     std::size_t awaited = 0;                    // Answers to the last wave, before the next may leave.
     Instant heard;                              // Or when it came to owe a reply.
     Instant mistrusted_until = Instant::min();  // For having been silent, or having a queue.
+    Wave outbox;                                // But for its orders.
     std::vector<PinId> unpins;
     Instant releases_since;
     bool crowded = false;
     ReplyAssembly arriving;
 
     bool has_releases() const { return !outbox.releases.empty() || !unpins.empty(); }
-    // A cancelled ask may still be in the outbox, which only delays a suspicion until the next wave.
-    bool owes_reply() const { return open_asks > outbox.orders.size() + outbox.questions.size(); }
+    bool owes_reply() const { return open_asks > unsent_asks; }
   };
   struct Ask {
-    NodeId host;  // None while its report waits for the witnesses.
-    Asker* asker;
-    std::uint32_t tag;
+    NodeId host;
+    std::uint32_t tag = 0;
+    Host* owed_by = nullptr;  // Null while its report waits for the witnesses.
+    Asker* asker = nullptr;   // Null if it has been cancelled during that wait.
     Witnesses::Opened poll;
+  };
+  // Of one wave.
+  struct Polls {
+    Witnesses::Opened direct;
+    Witnesses::Opened relayed;
   };
 
   // The last wave.
@@ -132,15 +133,15 @@ class Waves {
   void list(NodeId node, Host& host);
   void schedule_wave();
   void note_closed(AskId id, Host& host);
-  void add_poll(std::int64_t reached);
+  Witnesses::Opened add_relayed_poll(std::int64_t reached);
   Witnesses::Opened add_direct_poll(std::int64_t reached);
-  void send(NodeId node, Wave& wave, Witnesses::Opened direct_poll);
+  void send(NodeId node, Host& host, const Polls& polls);
   void send_wave();
   void await_a_wave(Host& host);
   void send_old_releases();
-  void on_report(NodeId from, Report report);
+  void on_report(NodeId from, Report& report, Instant now);
   void review_witnessed();
-  void on_witnessed(Report report, bool passed);
+  void on_witnessed(std::shared_ptr<Report> report, bool passed);
   void on_replies(NodeId from, Replies replies);
   void watch();
   bool has_moved(const Ask& ask) const;
@@ -157,10 +158,9 @@ class Waves {
   Paths paths_;
   Witnesses witnesses_;
   Fn<void(Testimony)> testimony_listener_;
-  AskId last_id_;  // Starts at random, so that a reply to an earlier run of this node matches nothing.
-  absl::flat_hash_map<AskId, Ask> asks_;
-  absl::flat_hash_map<AskId, NodeId> keepers_;   // Of the tallies of reports that wait for the witnesses.
-  std::vector<std::pair<Report, bool>> judged_;  // By the witnesses: whether each has passed.
+  AskTable<Ask> asks_;  // Ids start at random, so that a reply to an earlier run of this node matches nothing.
+  std::vector<std::pair<std::shared_ptr<Report>, bool>> judged_;  // By the witnesses: whether each has passed.
+  std::vector<Order> leaving_;                                    // Only its room is kept.
   std::unordered_map<NodeId, Host> hosts_;
   std::vector<NodeId> outgoing_;
   std::vector<std::weak_ptr<Instant>> departures_;

@@ -6,6 +6,7 @@
 #include "base/contains.h"
 #include "base/limits.h"
 #include "base/planted.h"
+#include "call/prefetch.h"
 
 namespace th {
 namespace {
@@ -14,7 +15,7 @@ constexpr std::size_t kMostWords = 12;
 
 }  // namespace
 
-Witnesses::Witnesses(Env& env, Fn<void(Report, bool)> release)
+Witnesses::Witnesses(Env& env, Fn<void(std::shared_ptr<Report>, bool)> release)
     : env_(env), release_(std::move(release)), first_poll_(env.loop.random() >> 1) {}
 
 Witnesses::Slot& Witnesses::slot_of(PartitionId partition) {
@@ -26,7 +27,8 @@ void Witnesses::take(const Testimony& testimony) {
   if (testimony.poll <= first_poll_ || testimony.poll > last_poll_) return;
   auto terms = unpack_terms(testimony.terms);
   if (!terms) return;
-  for (KnownTerms::Entry& entry : terms->entries) {
+  for (const KnownTerms::Entry& entry : terms->entries) prefetch_all(slot_of(entry.partition));
+  for (const KnownTerms::Entry& entry : terms->entries) {
     Slot& slot = slot_of(entry.partition);
     const Reign before = slot.latest;
     const bool leads = !entry.voters.empty();
@@ -34,7 +36,7 @@ void Witnesses::take(const Testimony& testimony) {
       if (entry.term != slot.latest.term) slot.former = std::exchange(slot.latest, {entry.term});
       slot.led = testimony.poll;
       slot.leader = entry.leader;
-      slot.voters = std::move(entry.voters);
+      slot.voters.assign(entry.voters.begin(), entry.voters.end());
     }
     note(slot, {terms->witness, entry.term, testimony.poll, entry.leader});
     count(slot);
@@ -47,9 +49,8 @@ void Witnesses::make_due(Slot& slot) {
   slot.held.clear();
 }
 
-void Witnesses::hold(Report report, Opened poll) {
-  const Instant overdue_at =
-      std::min(env_.loop.now() + env_.limits.fence_patience, poll.at + env_.limits.give_up_host_after);
+void Witnesses::hold(std::shared_ptr<Report> report, Opened poll, Instant now) {
+  const Instant overdue_at = std::min(now + env_.limits.fence_patience, poll.at + env_.limits.give_up_host_after);
   due_.push_back({std::move(report), poll.id, overdue_at});
 }
 
@@ -75,8 +76,8 @@ void Witnesses::count(Slot& slot) {
 }
 
 std::optional<bool> Witnesses::judge(Held& held, Instant now) {
-  for (; held.passed < held.report.covered.size() && !planted(PlantedFault::no_fence); ++held.passed) {
-    const Covered& covered = held.report.covered[held.passed];
+  for (; held.passed < held.report->covered.size() && !planted(PlantedFault::no_fence); ++held.passed) {
+    const Covered& covered = held.report->covered[held.passed];
     const Slot& slot = slot_of(covered.partition);
     const Reign& reign = slot.latest.term == covered.epoch ? slot.latest : slot.former;
     if (reign.term == covered.epoch && reign.confirmed >= held.poll) continue;
@@ -92,12 +93,13 @@ void Witnesses::review() {
     first_overdue_at_ = Instant::max();
     for (Slot& slot : slots_) make_due(slot);
   }
-  for (const Held& held : due_) __builtin_prefetch(held.report.covered.data());
+  for (const Held& held : due_) prefetch_all(*held.report);
+  for (const Held& held : due_) __builtin_prefetch(held.report->covered.data());
   for (Held& held : due_) {
     const std::optional<bool> passed = judge(held, now);
     if (!passed) {
       first_overdue_at_ = std::min(first_overdue_at_, held.overdue_at);
-      slot_of(held.report.covered[held.passed].partition).held.push_back(std::move(held));
+      slot_of(held.report->covered[held.passed].partition).held.push_back(std::move(held));
       continue;
     }
     if (*passed) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
 #include <vector>
 
 #include "shard/run/protocol.h"
@@ -20,7 +23,7 @@ namespace th {
 class Witnesses {
  public:
   // `release` gets each report back, and whether it passed. It must not call this object.
-  Witnesses(Env& env, Fn<void(Report, bool passed)> release);
+  Witnesses(Env& env, Fn<void(std::shared_ptr<Report>, bool passed)> release);
 
   struct Opened {
     PollId id;
@@ -28,7 +31,7 @@ class Witnesses {
   };
   Opened open_poll() { return {last_poll_ = last_poll_.next(), env_.loop.now()}; }
   void take(const Testimony& testimony);
-  void hold(Report report, Opened poll);
+  void hold(std::shared_ptr<Report> report, Opened poll, Instant now);
   // Releases the reports that are decided, and those whose witnesses are overdue.
   void review();
 
@@ -44,7 +47,7 @@ class Witnesses {
     PollId confirmed;  // The latest poll that showed the term to be current.
   };
   struct Held {
-    Report report;
+    std::shared_ptr<Report> report;
     PollId poll;
     Instant overdue_at;
     std::size_t passed = 0;  // Of its covered partitions.
@@ -54,9 +57,9 @@ class Witnesses {
     Reign former;  // For reports that were slower than a hand-over.
     PollId led;    // The latest poll in which the latest leader named its voters.
     Incarnation leader;
-    std::vector<Member> voters;
-    std::vector<Word> words;  // The latest of each witness.
-    std::vector<Held> held;   // This is the first of their partitions that has not passed.
+    absl::InlinedVector<Member, 3> voters;
+    absl::InlinedVector<Word, 3> words;  // The latest of each witness.
+    std::vector<Held> held;              // This is the first of their partitions that has not passed.
   };
 
   Slot& slot_of(PartitionId partition);
@@ -66,7 +69,7 @@ class Witnesses {
   std::optional<bool> judge(Held& held, Instant now);
 
   Env& env_;
-  Fn<void(Report, bool)> release_;
+  Fn<void(std::shared_ptr<Report>, bool)> release_;
   const PollId first_poll_;  // Random, so that testimony for an earlier run of this node counts for nothing.
   PollId last_poll_ = first_poll_;
   std::vector<Slot> slots_;

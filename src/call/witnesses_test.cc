@@ -14,7 +14,11 @@ Member member(std::uint32_t node, std::uint64_t life = 1) { return {NodeId(node)
 // Node 1 has reported on the partition in term 5, in the second poll.
 class WitnessesTest : public testing::Test {
  protected:
-  WitnessesTest() { witnesses.hold({.covered = {{kPartition, Term(5)}}}, poll); }
+  WitnessesTest() { hold(poll); }
+
+  void hold(Witnesses::Opened in) {
+    witnesses.hold(std::make_shared<Report>(Report{.covered = {{kPartition, Term(5)}}}), in, env.loop.now());
+  }
 
   void testify(Member witness, std::uint64_t term, PollId in, std::vector<Member> voters = {}) {
     witnesses.take({{}, in, pack(KnownTerms{witness, {{kPartition, Term(term), std::move(voters)}}})});
@@ -24,7 +28,8 @@ class WitnessesTest : public testing::Test {
 
   fake::World world;
   std::optional<bool> passed;
-  Witnesses witnesses{world.boot(NodeId(9)), [this](const Report&, bool verdict) { passed = verdict; }};
+  Env& env = world.boot(NodeId(9));
+  Witnesses witnesses{env, [this](const std::shared_ptr<Report>&, bool verdict) { passed = verdict; }};
   Witnesses::Opened earlier = witnesses.open_poll();
   Witnesses::Opened poll = witnesses.open_poll();
   Witnesses::Opened later = witnesses.open_poll();
@@ -68,7 +73,7 @@ TEST_F(WitnessesTest, AReportThatIsSlowerThanAHandOverPassesOnlyInItsOwnPoll) {
   testify(member(2), 6, later.id, {member(1), member(2), member(3)});
   for (const Witnesses::Opened& in : {poll, later}) {
     passed.reset();
-    witnesses.hold({.covered = {{kPartition, Term(5)}}}, in);
+    hold(in);
     witnesses.review();
     EXPECT_EQ(passed, in.id == poll.id);
   }

@@ -39,6 +39,7 @@ void Router::follow_catalog() {
   const Catalog& catalog = *context_.catalog;
   guesses_.resize(catalog.placement.size());
   preferred_.resize(catalog.placement.size());
+  catalog_version_ = catalog.version;
   coordinators_.clear();
   hosts_keep_sets_ = false;
   std::map<NodeId, std::uint32_t> shares;
@@ -98,6 +99,14 @@ Way Router::way(GroupId group) {
   if (silence == silent_.end() || !silence->second.via) return {leader(group)};
   doubt(group);
   return {silence->first, silence->second.via};
+}
+
+bool Router::has_detours() const {
+  return std::ranges::any_of(silent_, [](const auto& silent) { return static_cast<bool>(silent.second.via); });
+}
+
+std::span<const NodeId> Router::preferred_leaders(const Catalog& catalog) const {
+  return catalog.version == catalog_version_ ? preferred_ : std::span<const NodeId>();
 }
 
 void Router::watch(const std::shared_ptr<Asked>& asked, Task on_new_way) {

@@ -28,6 +28,10 @@ class Router {
   LeaderHint hint(GroupId group) const { return group.value < guesses_.size() ? guesses_[group.value] : LeaderHint{}; }
   // The way to that leader. One through a third node keeps the group in doubt, so that the link is tried again.
   Way way(GroupId group);
+  // Whether any way goes through a third node.
+  bool has_detours() const;
+  // By group, for partitions only. Empty unless that is the latest catalog.
+  std::span<const NodeId> preferred_leaders(const Catalog& catalog) const;
 
   // Whether some partitions have new leaders, and others are about to follow. That never holds for long.
   bool leaders_are_changing() const { return !changing_.empty() && context_.env.loop.now() < changing_until_; }
@@ -95,7 +99,8 @@ class Router {
   std::vector<Task> listeners_;
   bool change_pending_ = false;
 
-  std::vector<NodeId> preferred_;  // By GroupId, in the last catalog.
+  std::uint64_t catalog_version_ = 0;
+  std::vector<NodeId> preferred_;  // By GroupId, in that catalog.
   std::set<GroupId> changing_;     // Their planned leaders have not been heard of yet.
   Instant changing_until_;
   bool hosts_keep_sets_ = false;

@@ -79,6 +79,15 @@ void EventLoop::hand_to(EventLoop& other, Task task) {
   handover->tasks.push_back(std::move(task));
 }
 
+void EventLoop::hand_over() {
+  for (Handover& handover : handovers_) {
+    if (handover.tasks.empty()) continue;
+    handover.to->post([tasks = std::exchange(handover.tasks, {})]() mutable {
+      for (Task& task : tasks) task();
+    });
+  }
+}
+
 void EventLoop::stop() {
   post([this] { stopped_ = true; });
 }
@@ -122,12 +131,7 @@ void EventLoop::finish_turn() {
     run_all(end_of_turn_);
     run_all(flushes_);
   }
-  for (Handover& handover : handovers_) {
-    if (handover.tasks.empty()) continue;
-    handover.to->post([tasks = std::exchange(handover.tasks, {})]() mutable {
-      for (Task& task : tasks) task();
-    });
-  }
+  hand_over();
   review_by_ = Instant::max();
   std::erase_if(reviews_, [this](Review& review) {
     const std::optional<Instant> next = review(now());

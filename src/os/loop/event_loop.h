@@ -43,6 +43,8 @@ class EventLoop final : public Loop {
   // From this loop's thread, has `other` run the task. All that a turn hands to one loop costs one wake-up. If `other`
   // is this loop, the task runs at once.
   void hand_to(EventLoop& other, Task task);
+  // Lets the other loops have those tasks before the turn ends.
+  void hand_over();
 
   // A worker that finishes many small tasks in a row would wake the loop, and on one core yield to it, for each. So
   // after a post from a thread that has called this, the loop naps for this long, and such posts wait for the nap's

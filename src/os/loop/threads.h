@@ -124,6 +124,7 @@ class IoThreads {
   EventLoop& main() { return main_; }
   // The IO loops, or the main loop alone.
   const std::vector<EventLoop*>& loops() const { return loops_; }
+  bool has_threads() const { return loops_.front() != &main_; }
   // Each of loops() in turn. Safe from any thread.
   EventLoop& next() { return *loops_[turn_.fetch_add(1, std::memory_order_relaxed) % loops_.size()]; }
   // Loops of lower priority, for TLS handshakes. The first call starts them. Main loop only.

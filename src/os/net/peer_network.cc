@@ -15,6 +15,8 @@ constexpr Duration kShortestRedial = 5ms;
 constexpr Duration kLongestRedial = 100ms;
 constexpr Duration kProbeGap = 1s;
 constexpr std::uint64_t kWorthAWriteBytes = 256_KiB;
+// The IO threads then write to the first hosts of a wave while the loop still encodes it for the others.
+constexpr std::size_t kWritesWorthAHandOver = 32;
 
 const char* name_of(Lane lane) { return kLaneNames[std::to_underlying(lane)]; }
 
@@ -138,6 +140,10 @@ void PeerNetwork::schedule_flush(Channel& channel) {
   if (channel.link && channel.outbox.size_bytes() >= kWorthAWriteBytes) return write(channel);
   if (std::exchange(channel.flush_due, true)) return;
   Flushes& lane = flushes_[std::to_underlying(channel.lane)];
+  if (channel.lane == Lane::calls && lane.due.size() >= kWritesWorthAHandOver && io_.has_threads()) {
+    flush(lane);
+    loop_.hand_over();
+  }
   lane.due.push_back(&channel);
   if (lane.due.size() > 1) return;
   Task flush_soon = [this, &lane, urgent = channel.lane == Lane::consensus] {
