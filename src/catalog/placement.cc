@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/balancer.h"
+#include "catalog/layout.h"
 
 namespace th {
 namespace {
@@ -46,40 +47,6 @@ Nodes data_holders(const Catalog& catalog, Groups partitions) {
     }
   }
   return holders;
-}
-
-// Orders nodes so that each zone's are evenly spaced.
-Nodes ring_of(const Catalog& catalog, const Nodes& nodes) {
-  std::map<std::string_view, Nodes> zones;
-  for (const NodeId id : nodes) zones[catalog.nodes.at(id).profile.zone].push_back(id);
-  std::multimap<double, NodeId> by_angle;
-  for (const auto& [zone, members] : zones) {
-    for (std::size_t i = 0; i < members.size(); ++i) {
-      by_angle.emplace((static_cast<double>(i) + 0.5) / static_cast<double>(members.size()), members[i]);
-    }
-  }
-  Nodes ring;
-  for (const auto& [angle, id] : by_angle) ring.push_back(id);
-  return ring;
-}
-
-// Puts each group on neighbours in the ring, so a node has 2 * (width - 1) peers. Every lap gives each node one
-// leadership, and shifts the window around it so that another peer is next in line. Most of a leader's windows hold
-// the nodes just after it that make a majority, so the same few peers can confirm its fences. Every fourth lies behind
-// it instead, so that each of its peers can take over a part.
-void deal_around(const Nodes& ring, std::size_t replicas, Groups groups) {
-  const std::size_t size = ring.size();
-  const std::size_t width = std::min(replicas, size);
-  const std::size_t witnesses = width / 2;
-  for (std::size_t index = 0; index < groups.size(); ++index) {
-    const std::size_t lap = index / size;
-    const std::size_t leader = index % size * size / std::min(size, groups.size() - lap * size);
-    const std::size_t behind = lap % 4 == 3 ? width - 1 : lap % (width - witnesses);
-    Nodes& members = groups[index] = {ring[leader]};
-    for (std::size_t step = behind; step > 0; --step) members.push_back(ring[(leader + size - step) % size]);
-    for (std::size_t step = width - 1 - behind; step > 0; --step) members.push_back(ring[(leader + step) % size]);
-    if (lap % 3 == 2) std::reverse(members.begin() + 1, members.end());
-  }
 }
 
 // Grows `chosen` to `count` nodes: across zones, then incumbents, then those that share few partitions with the rest.
@@ -138,7 +105,7 @@ Nodes plan_results(const Catalog& catalog, const PlanOptions& options, Nodes dat
   while (catalog.zone_share(holders, catalog.replicas) > catalog.zone_share(all, catalog.replicas)) {
     holders = choose(catalog, holders, holders.size() + 1, data, members_of(results), partitions);
   }
-  if (leading.empty()) deal_around(ring_of(catalog, holders), catalog.replicas, results);
+  if (leading.empty()) lay_out_in_a_ring(catalog, holders, results);
   Balancer balancer(catalog, holders, results, GroupKind::results, catalog.replicas, {});
   balancer.balance_replicas();
   balancer.balance_leaders(coordinators);
@@ -180,7 +147,7 @@ Placement plan_placement(const Catalog& catalog, const PlanOptions& options) {
   const Nodes data = data_holders(catalog, partitions);
   if (data.empty()) return placement;
 
-  if (catalog.placement.empty()) deal_around(ring_of(catalog, data), catalog.replicas, partitions);
+  if (catalog.placement.empty()) lay_out_partitions(catalog, data, partitions);
   Balancer balancer(catalog, data, partitions, GroupKind::partition, catalog.replicas, options.size_bytes);
   balancer.balance_replicas();
   const Groups results = Groups(placement).subspan(result_group(0).value, kResultGroups);

@@ -9,12 +9,14 @@ namespace th::cluster {
 namespace {
 
 constexpr int kSweeps = 4;
+constexpr std::int64_t kShare = 1000;  // Of a host.
+constexpr std::int64_t kMostAfterALoss = 1900;
 
 // Leaders are levelled by their load, so the placement shows who has room: a host that leads few partitions leads heavy
 // ones, or is slow, and one that leads nothing is a standby.
 class Rooms {
  public:
-  enum class Room : std::uint8_t { ample, usual, spoken_for, none };
+  enum class Room : std::uint8_t { ample, usual, filled_by_the_zone, spoken_for, none };
 
   explicit Rooms(const Catalog& catalog) : catalog_(catalog) {
     for (const std::vector<NodeId>& placed : partitions()) ++led_[placed.front()];
@@ -33,9 +35,10 @@ class Rooms {
   }
 
   std::string_view zone_of(NodeId id) const { return catalog_.nodes.at(id).profile.zone; }
-  // In thousandths of a host's share. No host has much less than a share, and no partition much less than a mean one.
+  // No host has much less than a share, and no partition much less than a mean one.
   std::int64_t load_of(NodeId id) const {
-    return led_.contains(id) ? std::max<std::int64_t>(1000, 1000 * led_.at(id) * led_.size() / catalog_.partitions) : 0;
+    return led_.contains(id) ? std::max<std::int64_t>(kShare, kShare * led_.at(id) * led_.size() / catalog_.partitions)
+                             : 0;
   }
   std::int64_t weight_of_one(NodeId leader) const {
     return load_of(leader) / static_cast<std::int64_t>(led_.at(leader));
@@ -57,11 +60,12 @@ class Rooms {
 void even_out_zones(const Catalog& catalog, const Rooms& rooms, std::vector<NodeId>& successors) {
   absl::flat_hash_map<std::pair<NodeId, NodeId>, std::int64_t> from_node;
   absl::flat_hash_map<std::pair<NodeId, std::string_view>, std::int64_t> from_zone;
-  // Returns its load after the leader's loss, plus that after the zone's.
+  // Returns its load after the leader's loss, plus that after the zone's. Leaders are levelled, so a host with more
+  // partitions than others has light ones, and what it leads beyond a share counts half.
   const auto inherit = [&](NodeId heir, NodeId leader, std::int64_t weight) {
     const std::int64_t legacies =
         (from_node[{heir, leader}] += weight) + (from_zone[{heir, rooms.zone_of(leader)}] += weight);
-    return 2 * rooms.load_of(heir) + legacies;
+    return rooms.load_of(heir) + std::min(rooms.load_of(heir), kShare) + legacies;
   };
   for (int sweep = 0; sweep <= kSweeps; ++sweep) {
     for (std::size_t group = kFirstPartitionGroup; group < successors.size(); ++group) {
@@ -72,8 +76,11 @@ void even_out_zones(const Catalog& catalog, const Rooms& rooms, std::vector<Node
       if (sweep > 0) {
         inherit(successor, leader, -weight);
         const auto cost = [&](NodeId id) {
+          const std::int64_t after = rooms.load_of(id) + from_zone[{id, rooms.zone_of(leader)}] + weight;
+          Rooms::Room room = rooms.of(id, leader);
+          if (room == Rooms::Room::usual && after > kMostAfterALoss) room = Rooms::Room::filled_by_the_zone;
           // Among equals it moves on, which may make room for a chain of such steps.
-          return std::tuple(!catalog.nodes.at(id).up(), rooms.of(id, leader), inherit(id, leader, 0), id == successor);
+          return std::tuple(!catalog.nodes.at(id).up(), room, inherit(id, leader, 0), id == successor);
         };
         successor = std::ranges::min(catalog.placement[group] | std::views::drop(1), {}, cost);
       }
