@@ -17,7 +17,7 @@ constexpr Duration kBetweenLooks = 25ms;
 constexpr Duration kBetweenIdleLooks = 250ms;
 // 50 ms. With 12 ms, the scans and cold pages of real traffic kept 30 leaders a second moving among 300 hosts.
 constexpr int kWaitsInTheTarget = 5;
-// A borrowed partition is slow until its pages are cached, and a loan for that would pass the trouble on.
+// A borrowed partition waits for the disk until its pages are cached, and a loan for that would pass the trouble on.
 constexpr Duration kSettlingIn = 5s;
 constexpr Duration kAskTimeout = 200ms;
 // The queue that was there before a loan says nothing of whether it has helped.
@@ -25,9 +25,9 @@ constexpr Duration kBetweenLoans = 300ms;
 constexpr Duration kBetweenOffers = 1s;
 constexpr int kLeastLoan = 6;  // In units of Limits::steady_after.
 constexpr int kMostPatience = 8;
-constexpr double kBusiestAfterARecall = 0.75;
-// With more, what calls read left the page cache of a true host.
-constexpr double kMostShares = 1.5;
+constexpr double kMostShares = 2;
+// For a host that waits for its disk already. With more, what calls read left the page cache of a true host.
+constexpr double kMostSharesFromDisk = 1.5;
 constexpr std::size_t kRecallsForAShare = 4;
 
 constexpr double kOftenStopped = 0.2;        // Of the time.
@@ -58,7 +58,10 @@ void Lender::on_leader_change(GroupId group, LeaderHint hint) {
   if (kind_of(group) != GroupKind::partition) return;
   if (hint.leader == context_.env.self) {
     led_[group] = context_.env.loop.now();
-    if (!context_.catalog->prefers(group, hint.leader)) next_loan_at_ = led_[group] + kSettlingIn;
+    if (!context_.catalog->prefers(group, hint.leader)) {
+      settled_at_ = led_[group] + kSettlingIn;
+      next_loan_at_ = std::max(next_loan_at_, led_[group] + kBetweenLoans);
+    }
     return;
   }
   // What a host has lost for its stops must not come back while they last, either.
@@ -68,7 +71,8 @@ void Lender::on_leader_change(GroupId group, LeaderHint hint) {
 bool Lender::may_lend() const {
   const double busy_percent = 100 * (strain_.calls() + strain_.stopped());
   // A host that waits for its disk is as full as one without a free core.
-  const double full_percent = std::max(busy_percent, meter_.disk_delay() > tolerated_wait() ? 100.0 : 0.0);
+  const double full_percent =
+      std::max(busy_percent, strain_.waits_for_the_disk() && strain_.wait() > tolerated_wait() ? 100.0 : 0.0);
   return strain_.calls() > 0 && full_percent >= static_cast<double>(context_.env.limits.balance_above_percent);
 }
 
@@ -77,7 +81,8 @@ void Lender::look(Instant due) {
   const LoadMeter::Times before = std::exchange(times_, meter_.times());
   const bool ends_window = strain_.add({.span = now - std::exchange(looked_at_, now),
                                         .late = std::max(now - due, 0us),
-                                        .queued = std::max(meter_.queueing_delay(), meter_.disk_delay()),
+                                        .queued = meter_.queueing_delay(),
+                                        .parked = meter_.disk_delay(),
                                         .calls = times_.calls - before.calls,
                                         .loop = times_.loop - before.loop,
                                         .weight = led_weight()});
@@ -90,7 +95,8 @@ void Lender::look(Instant due) {
   weigh();
   if (asking_) return;
   if (may_lend() && strain_.exceeds(tolerated_wait())) {
-    if (now >= next_loan_at_ || strain_.is_often_stopped()) seek_borrowers();
+    const bool is_settling = now < settled_at_ && strain_.waits_for_the_disk();
+    if ((now >= next_loan_at_ && !is_settling) || strain_.is_often_stopped()) seek_borrowers();
   } else if (now >= next_offer_at_ && !reclaimer_.lent().empty()) {
     offer_to_take_back();
   }
@@ -154,9 +160,11 @@ std::int64_t Lender::inherited() const {
 
 Room Lender::room_for(const std::vector<GroupId>& groups) {
   const double share = context_.catalog->partitions / std::max(static_cast<double>(homes_.size()), 1.0);
-  const std::int64_t most_led = std::llround(kMostShares * share) + inherited();
-  // A slow host looks well once it has lent enough.
-  const bool is_resting = !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
+  const bool is_cached = strain_.lasting_disk_wait() < tolerated_wait() / 5;
+  const std::int64_t most_led = std::llround((is_cached ? kMostShares : kMostSharesFromDisk) * share) + inherited();
+  // A slow disk looks well once it is spared, and so does a host that leads nothing. Any other knows its pace.
+  const bool is_resting =
+      (lent_for_the_disk_ || led_.empty()) && !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
   Room room{.wait_us = std::max(strain_.wait(), strain_.lasting_wait()).count(),
             .busy = strain_.busy_with(led_weight()),
             .for_one_more = strain_.busy_with(1),
@@ -224,6 +232,7 @@ void Lender::lend(const std::map<GroupId, NodeId>& loans) {
 }
 
 void Lender::note_loan(GroupId group) {
+  lent_for_the_disk_ = strain_.waits_for_the_disk() || (lent_for_the_disk_ && !reclaimer_.lent().empty());
   reclaimer_.lend(group);
   const Instant now = context_.env.loop.now();
   const Duration least = kLeastLoan * context_.env.limits.steady_after;

@@ -48,6 +48,8 @@ class Lender {
   Instant weighed_at_;
   bool asking_ = false;
   Instant next_loan_at_;
+  Instant settled_at_;  // The pages of what it has borrowed should be cached by then.
+  bool lent_for_the_disk_ = false;
   Instant next_offer_at_;
   Instant next_recall_at_;  // While calls go on.
   std::optional<Instant> recalled_at_;

@@ -59,6 +59,34 @@ class Lending : public testing::Test {
     bed.host(kSlow).resume();
   }
 
+  std::uint32_t await_borrower() {
+    hosts[kSlow].slowness = 3;
+    bed.world.run_for(2s);
+    std::uint32_t borrower = 1;
+    while (partitions_led_by(borrower) <= 4) ++borrower;
+    return borrower;
+  }
+
+  // The slow host's next neighbour.
+  void let_only_one_borrow() {
+    for (std::uint32_t id = 1; id <= kNodes; ++id)
+      bed.cluster(id).on_warmth([id](PartitionId) { return id == kSlow + 1; });
+  }
+
+  // That neighbour is well again as soon as it has lent, and then the slow host needs it.
+  std::size_t borrowed_after_a_loan() {
+    EXPECT_TRUE(bed.world.run_until([this] { return partitions_led_by(kSlow + 1) < 4; }, 5s));
+    hosts[kSlow + 1].slowness = 1;
+    hosts[kSlow + 1].disk_delay = {};
+    let_only_one_borrow();
+    bed.world.run_for(4s);
+    const std::size_t before = partitions_led_by(kSlow + 1);
+    EXPECT_GT(before, 0);
+    hosts[kSlow].slowness = 3;
+    bed.world.run_for(3s);
+    return partitions_led_by(kSlow + 1) - before;
+  }
+
   struct Host {
     double slowness = 1;
     Duration queue{};
@@ -166,14 +194,66 @@ TEST_F(Lending, TheQueuesOfPassingScansMoveNothing) {
 
 TEST_F(Lending, ABorrowerDoesNotPassOnTheTroubleOfItsColdPages) {
   start();
-  hosts[kSlow].slowness = 3;
-  bed.world.run_for(2s);
-  std::uint32_t borrower = 1;
-  while (partitions_led_by(borrower) <= 4) ++borrower;
-  hosts[borrower].slowness = 2.5;
+  const std::uint32_t borrower = await_borrower();
+  hosts[borrower].disk_delay = 250ms;
   EXPECT_EQ(hand_overs_in(3s), 0);
   bed.world.run_for(3s);
   EXPECT_LE(partitions_led_by(borrower), 3) << "unless it lasts";
+}
+
+TEST_F(Lending, ABorrowerThatIsRobbedLendsAtOnce) {
+  start();
+  const std::uint32_t borrower = await_borrower();
+  hosts[borrower].slowness = 2.5;
+  bed.world.run_for(1500ms);
+  EXPECT_LE(partitions_led_by(borrower), 3);
+}
+
+TEST_F(Lending, AHostWithRoomBorrowsMoreThanHalfAShare) {
+  usual_busy = 0.2;
+  start();
+  let_only_one_borrow();
+  hosts[kSlow].slowness = 30;
+  bed.world.run_for(3s);
+  EXPECT_EQ(partitions_led_by(kSlow + 1), 7) << "it follows the slow host in three";
+}
+
+TEST_F(Lending, AHostThatWaitsALittleForItsDiskBorrowsOnlyHalfAShare) {
+  usual_busy = 0.2;
+  start();
+  let_only_one_borrow();
+  hosts[kSlow + 1].disk_delay = 15ms;
+  bed.world.run_for(3s);
+  hosts[kSlow].slowness = 30;
+  bed.world.run_for(3s);
+  EXPECT_EQ(partitions_led_by(kSlow + 1), 6);
+}
+
+TEST_F(Lending, AHostThatHasLentBorrowsOnceItHasRoom) {
+  start();
+  hosts[kSlow + 1].slowness = 2.2;
+  EXPECT_GT(borrowed_after_a_loan(), 0);
+}
+
+TEST_F(Lending, AHostThatHasLentForItsDiskDoesNot) {
+  start();
+  hosts[kSlow + 1].disk_delay = 200ms;
+  EXPECT_EQ(borrowed_after_a_loan(), 0);
+}
+
+TEST_F(Lending, OneColdReplicaKeepsNoOtherPartitionFromAHost) {
+  start();
+  for (std::uint32_t id = 1; id <= kNodes; ++id) {
+    const auto is_followed = [&](GroupId group) {
+      return kind_of(group) == GroupKind::partition && bed.leader_of(group) != id && bed.leader_of(group) != kSlow;
+    };
+    const std::vector<GroupId> groups = bed.replicas(id).groups();
+    const GroupId cold = *std::ranges::find_if(groups, is_followed);
+    bed.cluster(id).on_warmth([cold](PartitionId each) { return group_of(each) != cold; });
+  }
+  hosts[kSlow].slowness = 3;
+  bed.world.run_for(2s);
+  EXPECT_LE(partitions_led_by(kSlow), 2);
 }
 
 TEST_F(Lending, TheHostOfAHotPartitionLendsTheOthers) {

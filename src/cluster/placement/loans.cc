@@ -9,7 +9,9 @@ namespace {
 
 // Of a taker's time. Equal hosts differ by a tenth, so in an overload all are above the first.
 constexpr double kBusiestBefore = 0.8;
-constexpr double kBusiestAfter = 0.9;
+constexpr double kBusiestAfter = 0.95;
+// Of what a partition costs its preferred leader, who has its pages and its recent rows.
+constexpr double kPriceAway = 1.5;
 constexpr int kTimesTheTakersWait = 3;
 // Of the giver's work, beyond its excess, so that its queue drains. Less than half of this is not worth cold caches.
 constexpr double kStep = 1.0 / 6;
@@ -33,8 +35,9 @@ std::map<GroupId, NodeId> choose_loans(Need need, const std::vector<Led>& led, s
       for (const NodeId follower : one.followers) {
         const auto room = rooms.find(follower);
         if (loans.contains(one.group) || room == rooms.end() || !may_take(room->second, one.group)) continue;
-        const double busy = room->second.busy + one.weight * room->second.for_one_more;
-        const std::tuple choice(follower != one.home, busy, &one, follower);
+        const bool is_home = follower == one.home;
+        const double busy = room->second.busy + (is_home ? 1 : kPriceAway) * one.weight * room->second.for_one_more;
+        const std::tuple choice(!is_home || busy > kBusiestAfterARecall, busy, &one, follower);
         if (busy <= kBusiestAfter && (!best || choice < *best)) best = choice;
       }
     }

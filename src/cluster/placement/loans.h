@@ -7,6 +7,9 @@
 
 namespace th::cluster {
 
+// Of a host's time. Beyond it, a partition is not drawn back to its preferred leader.
+inline constexpr double kBusiestAfterARecall = 0.75;
+
 // A partition that a strained host leads.
 struct Led {
   GroupId group;

@@ -19,7 +19,8 @@ constexpr Duration kPaceIsRemembered = 30s;
 
 bool Strain::add(const Look& look) {
   open_.span += look.span;
-  open_.waited += std::max(look.late, look.queued);
+  open_.waited += std::max({look.late, look.queued, look.parked});
+  open_.parked += look.parked > std::max(look.late, look.queued) ? look.parked : 0us;
   ++open_.looks;
   open_.stopped += std::max(look.late - kUsualLateness, 0us);
   open_.calls += look.calls;
@@ -41,8 +42,14 @@ bool Strain::add(const Look& look) {
 Strain::Window Strain::last(std::size_t count) const {
   Window sum;
   for (const Window& one : windows_ | std::views::take(count)) {
-    sum = {sum.span + one.span,   sum.waited + one.waited, sum.looks + one.looks,        sum.stopped + one.stopped,
-           sum.calls + one.calls, sum.loop + one.loop,     sum.weight_us + one.weight_us};
+    sum.span += one.span;
+    sum.waited += one.waited;
+    sum.parked += one.parked;
+    sum.looks += one.looks;
+    sum.stopped += one.stopped;
+    sum.calls += one.calls;
+    sum.loop += one.loop;
+    sum.weight_us += one.weight_us;
   }
   return sum;
 }
@@ -59,6 +66,16 @@ bool Strain::is_often_stopped() const {
   const auto is_stopped = [](const Window& one) { return one.stopped > kLongStopped * one.span; };
   return windows_.size() >= kRecentWindows &&
          std::ranges::all_of(windows_ | std::views::take(kRecentWindows), is_stopped);
+}
+
+bool Strain::waits_for_the_disk() const {
+  const Window recent = last(kRecentWindows);
+  return 2 * recent.parked > recent.waited;
+}
+
+Duration Strain::lasting_disk_wait() const {
+  const Window kept = last(kKeptWindows);
+  return kept.parked / std::max<std::int64_t>(kept.looks, 1);
 }
 
 double Strain::excess() const {

@@ -21,6 +21,7 @@ class Strain {
     Duration span;
     Duration late;    // The timer.
     Duration queued;  // The wait of the next cheap order.
+    Duration parked;  // That of the oldest one that waits for the disk.
     Duration calls;   // For which the workers had work of calls, on average.
     Duration loop;    // For which the loop was busy.
     double weight;    // Of the partitions that are led here, in ordinary ones.
@@ -36,6 +37,8 @@ class Strain {
   // stops hold up a single partition as much as many.
   double excess() const;
   bool is_often_stopped() const;
+  // Whether that is most of what orders have lately waited for.
+  bool waits_for_the_disk() const;
   bool was_just_stopped() const { return 10 * last(1).stopped > last(1).span; }
   // Means over the last few windows.
   Duration wait() const { return mean_wait(kRecentWindows); }
@@ -45,6 +48,7 @@ class Strain {
   double busy_with(double weight) const { return pace_ * weight; }
   // Over some seconds.
   Duration lasting_wait() const { return mean_wait(kKeptWindows); }
+  Duration lasting_disk_wait() const;
 
  private:
   static constexpr std::size_t kRecentWindows = 3;
@@ -53,6 +57,7 @@ class Strain {
   struct Window {
     Duration span{};
     Duration waited{};  // Summed over the looks.
+    Duration parked{};  // The part of that which was for the disk.
     std::int64_t looks = 0;
     Duration stopped{};
     Duration calls{};
