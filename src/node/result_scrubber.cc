@@ -1,6 +1,7 @@
 #include "node/result_scrubber.h"
 
 #include "base/background.h"
+#include "base/contains.h"
 #include "base/limits.h"
 
 namespace th {
@@ -15,6 +16,13 @@ Duration pause_after(std::uint64_t size_bytes, const Limits& limits) {
 
 Duration until_first_pass(const Limits& limits) {
   return std::clamp(limits.scrub_interval, kLeastRest, kLatestFirstPass);
+}
+
+bool holds_results(const Catalog& catalog, NodeId node) {
+  for (std::uint32_t ordinal = 0; ordinal < kResultGroups; ++ordinal) {
+    if (contains(catalog.holders(result_group(ordinal)), node)) return true;
+  }
+  return false;
 }
 
 bool peers_can_repair(const ClusterReport& report, NodeId node) {
@@ -36,11 +44,14 @@ ResultScrubber::ResultScrubber(Env& env, Cluster& cluster) : env_(env), cluster_
 void ResultScrubber::begin_pass() {
   const auto wait = [this] { timer_.start(until_first_pass(env_.limits), [this] { begin_pass(); }); };
   if (!cluster_.ready()) return wait();
-  cluster_.report([this, wait](const ClusterReport& report) {
-    if (!peers_can_repair(report, env_.self)) return wait();
+  const auto begin = [this] {
     pass_began_ = env_.loop.now();
     check_file_before(UINT64_MAX);
-  });
+  };
+  // A report asks every node, and nodes that started together would all do so at once.
+  if (!holds_results(*cluster_.catalog(), env_.self)) return begin();
+  cluster_.report(
+      [this, wait, begin](const ClusterReport& report) { peers_can_repair(report, env_.self) ? begin() : wait(); });
 }
 
 void ResultScrubber::check_file_before(std::uint64_t number) {
