@@ -70,6 +70,11 @@ void declare_options(CLI::App& app, Options& options) {
       ->transform(CLI::CheckedTransformer(bottlenecks));
   app.add_flag("--fleet", options.load.is_fleet,
                "The main job's waves, and with --overload its machines, which lose time");
+  app.add_option("--gateways", options.load.gateways, "With --overload")->check(CLI::Range(2, 24));
+  app.add_option_function<int>(
+         "--shared-machines", [&options](int us) { options.load.subrequest = Duration(us); },
+         "With --fleet: unequal machines, on which a subrequest takes these many microseconds")
+      ->check(CLI::PositiveNumber);
   app.add_option("--goodput", options.goodput, "With --overload: calls a second [found by search]");
   app.add_option("--only", options.load_cases, "With --overload: the cases to run [all]");
   app.add_option("-j,--jobs", options.sweep.jobs, "Seeds to run at once")->check(CLI::Range(1, 512));

@@ -7,9 +7,11 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "base/contains.h"
 #include "fake/cpu.h"
 #include "sandbox/meter.h"
 #include "sim/requests.h"
+#include "sim/shared_machines.h"
 #include "sim/stage.h"
 #include "sim/theft.h"
 
@@ -63,6 +65,8 @@ class Trial {
   Trial(const LoadShape& shape, Load load)
       : load_(std::move(load)),
         gateways_(shape.gateways),
+        seed_(shape.seed),
+        subrequest_(shape.subrequest),
         stage_(shape.seed, {.nodes = shape.hosts + gateways_,
                             .gateways = gateways_,
                             .partitions = (shape.is_fleet ? kPartitionsOnAFleetsHost : kPartitionsAHost) * shape.hosts,
@@ -80,9 +84,14 @@ class Trial {
     };
     if (!shape.is_fleet) return;
     // A fifth of an order's cost is the same for any number of partitions. None of it is booked to just one of them.
-    partition_meter = [](std::size_t count) { fake::Cpu::spend(kPartitionCost * static_cast<int>(count + 1)); };
+    partition_meter = [](NodeId, std::size_t count) { fake::Cpu::spend(kPartitionCost * static_cast<int>(count + 1)); };
+    if (shape.subrequest > 0us) {
+      world_.limits().wave_gap = std::chrono::round<Duration>(Limits().wave_gap * std::sqrt(300.0 / shape.hosts));
+    }
     if (load_.fault != LoadFault::long_tail) return;
-    partition_meter = [](std::size_t count) { fake::Cpu::spend(kPartitionCost / 4 * static_cast<int>(count + 1)); };
+    partition_meter = [](NodeId, std::size_t count) {
+      fake::Cpu::spend(kPartitionCost / 4 * static_cast<int>(count + 1));
+    };
     world_.limits().wave_gap = std::chrono::duration_cast<Duration>(kFleetsWaveGap / std::sqrt(shape.hosts));
   }
   Trial(const Trial&) = delete;
@@ -93,6 +102,7 @@ class Trial {
 
   Result<LoadOutcome> run() {
     if (!set_up()) return fail(Code::failed, "violation", "{}", bed_.verdict().violation());
+    if (subrequest_ > 0us) machines_.emplace(bed_, hosts(), subrequest_, seed_);
     bed_.net().conditions = {.least_delay = 500us, .most_delay = load_.fault == LoadFault::long_tail ? 15ms : 1500us};
     begin_ = end_ = world_.elapsed() + kCalm;
     arrive(load_.calm, world_.elapsed(), begin_, Kind::measured);
@@ -103,7 +113,7 @@ class Trial {
     arrive(load_.calm, end_, end_ + kCalm, Kind::measured);
     arrive(load_.neighbour.rate, begin_, end_, Kind::neighbour);
     for (Duration at = kCalm; at < end_ - world_.elapsed(); at += kWriteGap) world_.after(at, [this] { write(); });
-    outcome_.on_time.resize(std::chrono::ceil<std::chrono::seconds>(end_ - begin_).count());
+    outcome_.on_time.resize(std::chrono::ceil<std::chrono::seconds>(end_ - begin_ - load_.uncounted).count());
 
     world_.run_for(kCalm);
     const std::uint64_t terms = sum_of_terms();
@@ -141,10 +151,29 @@ class Trial {
     const Reply token = bed_.fetch(NodeId(1), {"POST", "/v1/principals/other/tokens"});
     TH_CHECK(token && token->status == 200);
     other_token_ = nlohmann::json::parse(token->body).at("token");
-    world_.run_for(4 * world_.limits().steady_after);
+    world_.run_for((subrequest_ > 0us ? 1 : 4) * world_.limits().steady_after);
     // The deploy's large messages can make a slow loop lag for so long that its node leads nothing for half a minute.
-    return world_.run_until([this] { return has_preferred_leaders(); }, 1min);
+    if (subrequest_ == 0us) return world_.run_until([this] { return has_preferred_leaders(); }, 1min);
+    // A look after every event would take minutes with hundreds of hosts.
+    for (int look = 0; look < 240 && !has_preferred_leaders(); ++look) world_.run_for(250ms);
+    return has_preferred_leaders();
   }
+
+  std::vector<NodeId> hosts() const { return {bed_.nodes().begin() + gateways_, bed_.nodes().end()}; }
+
+  void rob() {
+    std::vector<NodeId> robbed;
+    for (const NodeId id : hosts()) {
+      const bool dies = load_.fault == LoadFault::theft_and_zone && id.value % 3 == 0;
+      dies ? bed_.host(id).crash() : robbed.push_back(id);
+    }
+    theft_.emplace(bed_, robbed, end_, dice(spell_dice_), dice(stop_dice_),
+                   load_.fault == LoadFault::clumped_theft ? 0.5 : 0);
+    if (load_.fault == LoadFault::long_tail) theft_->add_long_stops();
+  }
+
+  // On shared machines, every build and setting meets the same calls and spells.
+  fake::Random& dice(fake::Random& own) { return machines_ ? own : bed_.random(); }
 
   bool has_preferred_leaders() {
     const Catalog& catalog = *bed_.node(NodeId(1))->cluster().catalog();
@@ -170,11 +199,10 @@ class Trial {
       world_.after(at, [this, host] { bed_.host(host).set_cpu_share(1.0 / 3); });
       world_.after(at + 1s, [this, host] { bed_.host(host).set_cpu_share(1); });
     }
-    if (load_.fault == LoadFault::theft || load_.fault == LoadFault::long_tail) {
-      const std::vector<NodeId> nodes = bed_.nodes();
-      theft_.emplace(bed_, std::vector(nodes.begin() + gateways_, nodes.end()), end_);
-      if (load_.fault == LoadFault::long_tail) theft_->add_long_stops();
-    }
+    if (contains(
+            std::array{LoadFault::theft, LoadFault::long_tail, LoadFault::clumped_theft, LoadFault::theft_and_zone},
+            load_.fault))
+      rob();
     if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
     if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
     if (load_.fault == LoadFault::relay_connection_stalled) stall_connection(gateway, host);
@@ -199,7 +227,7 @@ class Trial {
   // A Poisson process.
   void arrive(double rate, Duration from, Duration until, Kind kind) {
     if (rate == 0) return;
-    const double uniform = static_cast<double>(bed_.random().between(1, 1'000'000)) / 1e6;
+    const double uniform = static_cast<double>(dice(call_dice_).between(1, 1'000'000)) / 1e6;
     const Duration due = from + Duration(std::llround(-std::log(uniform) * 1e6 / rate));
     if (due >= until) return;
     world_.after(due - world_.elapsed(), [=, this] {
@@ -245,7 +273,9 @@ class Trial {
     });
   }
 
-  bool counts(const Call& call) const { return call.kind == Kind::measured && call.due >= begin_ && call.due < end_; }
+  bool counts(const Call& call) const {
+    return call.kind == Kind::measured && call.due >= begin_ + load_.uncounted && call.due < end_;
+  }
 
   void attempt(const CallPtr& call) {
     call->gateway = next_gateway(call->gateway);
@@ -268,12 +298,18 @@ class Trial {
     if (!counts(call)) return;
     ++outcome_.offered;
     if (!miss.empty()) return void(++outcome_.misses[miss]);
-    ++outcome_.on_time[(call.due - begin_) / 1s];
+    ++outcome_.on_time[(call.due - begin_ - load_.uncounted) / 1s];
+    outcome_.slow += world_.elapsed() - call.due > kDeadline / 2 ? 1 : 0;
     answers_.push_back(world_.elapsed() - call.due);
   }
 
   const Load load_;
   const std::uint32_t gateways_;
+  const std::uint64_t seed_;
+  const Duration subrequest_;
+  fake::Random call_dice_{3 * seed_};
+  fake::Random spell_dice_{3 * seed_ + 1};
+  fake::Random stop_dice_{3 * seed_ + 2};
   LoadOutcome outcome_;
   Duration begin_{};  // Of the phases.
   Duration end_{};
@@ -284,6 +320,7 @@ class Trial {
   std::vector<Duration> refusals_;
   std::vector<Duration> writes_;
   std::optional<Theft> theft_;
+  std::optional<SharedMachines> machines_;
   Stage stage_;  // After what its pending requests use.
   Testbed& bed_ = stage_.bed;
   fake::World& world_ = bed_.world();
@@ -345,7 +382,14 @@ std::vector<std::pair<std::string, Load>> fleet_cases(double goodput) {
   const auto robbed_at = [peak](double rate) {
     return Load{.calm = peak, .phases = {{rate, 30s}}, .hedges = true, .fault = LoadFault::theft};
   };
+  const auto main_job = [peak](LoadFault fault, Duration uncounted) {
+    return Load{
+        .calm = peak, .phases = {{peak, uncounted + 30s}}, .hedges = true, .fault = fault, .uncounted = uncounted};
+  };
   return {{"peak", {peak, {{peak, 5s}}}},
+          {"spells", main_job(LoadFault::theft, 0s)},
+          {"clumps", main_job(LoadFault::clumped_theft, 0s)},
+          {"zone-lost", main_job(LoadFault::theft_and_zone, 3s)},
           {"theft-low", robbed_at(0.2 * goodput)},
           {"theft", robbed_at(peak)},
           {"theft-high", robbed_at(0.65 * goodput)},
@@ -362,10 +406,11 @@ std::vector<std::pair<std::string, Load>> fleet_cases(double goodput) {
 std::string describe(const LoadOutcome& outcome, double goodput) {
   return fmt::format(
       "on time {:3.0f}% of goodput, worst second {:3.0f}%; ms: p50 {:3} p99 {:3} refusal p99 {:3} write p99 {:3} "
-      "recovery {:4}; {:.1f} attempts a call, {} elections, of {} missed {}",
+      "recovery {:4}; {:.1f} attempts a call, {} elections, of {} were {} slow and {} missed {}",
       100 * outcome.mean_on_time() / goodput, 100 * std::ranges::min(outcome.on_time) / goodput, outcome.median / 1ms,
       outcome.p99 / 1ms, outcome.refusal_p99 / 1ms, outcome.write_p99 / 1ms, outcome.recovery / 1ms,
-      static_cast<double>(outcome.attempts) / outcome.offered, outcome.elections, outcome.offered, outcome.misses);
+      static_cast<double>(outcome.attempts) / outcome.offered, outcome.elections, outcome.offered, outcome.slow,
+      outcome.missed(), outcome.misses);
 }
 
 }  // namespace th::sim

@@ -20,6 +20,8 @@ struct LoadShape {
   std::uint32_t gateways = 3;
   // As the fleet of the main job: four partitions a host, no relays, and hosts that lend their leaders.
   bool is_fleet = false;
+  // If not zero, a fleet runs on SharedMachines, and a subrequest takes this much CPU.
+  Duration subrequest{};
 };
 
 enum class LoadFault : std::uint8_t {
@@ -31,6 +33,8 @@ enum class LoadFault : std::uint8_t {
   // The same with the long tail of 300 hosts, their waves' gap and their network. Orders cost a quarter, so that calls
   // are slow though nothing is full.
   long_tail,
+  clumped_theft,   // Half of the spells strike within two ids of another.
+  theft_and_zone,  // One zone's hosts are killed first.
   gateway_paused,
   relay_link_cut,    // Between one gateway and one host.
   gateway_link_cut,  // Between two gateways.
@@ -60,6 +64,7 @@ struct Load {
   bool hedges = false;   // A silent call is repeated through another gateway after 400 and 800 ms.
   LoadFault fault = LoadFault::none;
   Neighbour neighbour;
+  Duration uncounted{};  // At the start of the phases.
 };
 
 struct LoadOutcome {
@@ -73,6 +78,7 @@ struct LoadOutcome {
   Duration write_p99{};
   Duration recovery{};     // From the end of the phases to the last call that missed.
   unsigned elections = 0;  // And hand-overs.
+  unsigned slow = 0;       // Calls that were on time, but took over half of their deadline.
 
   unsigned missed() const;
   double mean_on_time() const;

@@ -12,7 +12,9 @@ namespace th::sim {
 class Theft {
  public:
   // It ends at that time of the world, and must live until then.
-  Theft(Testbed& bed, std::vector<NodeId> hosts, Duration until);
+  // The share `clumped` of the spells strike within two ids of another.
+  Theft(Testbed& bed, std::vector<NodeId> hosts, Duration until, fake::Random& spell_dice, fake::Random& stop_dice,
+        double clumped);
 
   // Among hundreds of hosts, some one is also stopped for 100 to 300 ms a few times a second.
   void add_long_stops();
@@ -24,6 +26,7 @@ class Theft {
   };
   static constexpr Stops kUsual{0.07, 20ms};
 
+  NodeId pick_victim();
   void begin_spell();
   void stop_soon(NodeId host);
   void stop(NodeId host, Duration time, Task then);
@@ -32,6 +35,9 @@ class Theft {
   Testbed& bed_;
   const std::vector<NodeId> hosts_;
   const Duration until_;
+  fake::Random& spell_dice_;
+  fake::Random& stop_dice_;
+  const double clumped_;
   std::map<NodeId, Stops> spells_;
   std::map<NodeId, unsigned> stops_;  // Under way.
   unsigned begun_ = 0;

@@ -117,7 +117,7 @@ class OrderRun::Slice final : RowSource {
       if (adder_ && !shares_runs(setup_)) TH_TRY(std::move(*take_adder()).finish_into(partial));
       if (!output->empty()) TH_TRY(partial.add(*std::move(output), setup_.job.budget));
     }
-    if (partition_meter != nullptr) partition_meter(taken_);
+    if (partition_meter != nullptr) partition_meter(run_.env_.self, taken_);
     return partial;
   }
 

@@ -1,0 +1,76 @@
+#include "sim/shared_machines.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "fake/cpu.h"
+#include "sandbox/meter.h"
+
+namespace th::sim {
+namespace {
+
+constexpr Duration kSocketWrite = 280us;  // With the tunnel, the log and TCP's acknowledgements.
+constexpr double kAwayPrice = 1.5;
+// A guess. It falls to nothing over that time.
+constexpr double kColdSurcharge = 1;
+constexpr Duration kColdFor = 3s;
+constexpr Duration kPriceLasts = 20ms;
+
+// By the share of the machines that are quicker.
+double slowness_at(double rank) {
+  constexpr std::pair<double, double> kPoints[] = {{0, 0.73}, {0.1, 0.85}, {0.5, 1}, {0.9, 1.3}, {1, 1.6}};
+  const auto* const above = std::ranges::find_if(kPoints, [rank](auto point) { return point.first >= rank; });
+  const auto* const below = above - 1;
+  return std::lerp(below->second, above->second, (rank - below->first) / (above->first - below->first));
+}
+
+}  // namespace
+
+SharedMachines::SharedMachines(Testbed& bed, const std::vector<NodeId>& hosts, Duration subrequest, std::uint64_t seed)
+    : bed_(bed), subrequest_(subrequest) {
+  std::vector<NodeId> quickest_first = hosts;
+  fake::Random(seed).shuffle(quickest_first);
+  for (const NodeId host : quickest_first) {
+    const double rank = (static_cast<double>(machines_.size()) + 0.5) / static_cast<double>(hosts.size());
+    const double slowness = machines_[host].slowness = slowness_at(rank);
+    fake::Pace& pace = bed.host(host).pace;
+    pace.socket_write = kSocketWrite;
+    for (Duration* time : {&pace.socket_write, &pace.loop_task, &pace.loop_kibibyte, &pace.background_task})
+      *time = std::chrono::round<Duration>(*time * slowness);
+  }
+  current = this;
+  partition_meter = [](NodeId host, std::size_t partitions) { current->charge(host, partitions); };
+}
+
+SharedMachines::~SharedMachines() {
+  partition_meter = nullptr;
+  current = nullptr;
+}
+
+void SharedMachines::update_price(NodeId host, Machine& machine) {
+  const Duration now = machine.priced_at = bed_.world().elapsed();
+  Node* const node = bed_.node(host);
+  if (node == nullptr) return;
+  std::map<GroupId, Duration> led_since;
+  double sum = 0;
+  for (const GroupId group : node->replicas().groups()) {
+    if (kind_of(group) != GroupKind::partition || !node->replicas().leads(group)) continue;
+    const Duration since = led_since[group] = machine.led_since.try_emplace(group, now).first->second;
+    const double coldness = std::max(1 - (now - since) * 1.0 / kColdFor, 0.0);
+    sum += node->cluster().catalog()->prefers(group, host) ? 1 : kAwayPrice + kColdSurcharge * coldness;
+  }
+  machine.led_since = std::move(led_since);
+  if (sum > 0) machine.price = sum / static_cast<double>(machine.led_since.size());
+}
+
+// A fifth of the usual cost is the same for any number of partitions.
+void SharedMachines::charge(NodeId host, std::size_t partitions) {
+  Machine& machine = machines_.at(host);
+  if (bed_.world().elapsed() >= machine.priced_at + kPriceLasts) update_price(host, machine);
+  const double fifths = 1 + machine.price * static_cast<double>(partitions);
+  const auto cost = std::chrono::round<Duration>(subrequest_ * machine.slowness * fifths / 5);
+  spent_ += cost;
+  fake::Cpu::spend(cost);
+}
+
+}  // namespace th::sim
