@@ -11,4 +11,9 @@
 //
 // A thread's own cache keeps its default bound, to blocks of 32 KiB. No other thread can empty it, so larger blocks
 // would stay with each idle worker, outside the MemoryAccount.
-const char* malloc_conf = "background_thread:true,max_background_threads:1,thp:never,oversize_threshold:20971520";
+//
+// By default that cache is thinned after every 64 KiB that the thread allocates, which is twice in each subrequest, and
+// the next has to fill it again from cold memory.
+const char* malloc_conf =
+    "background_thread:true,max_background_threads:1,thp:never,oversize_threshold:20971520,"
+    "tcache_gc_incr_bytes:4194304";
