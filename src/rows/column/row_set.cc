@@ -8,6 +8,7 @@ void RowSet::add(std::uint32_t row) {
   if (contains(row)) return;
   if (row / 64 >= words_.size()) words_.resize(row / 64 + 1);
   words_[row / 64] |= std::uint64_t{1} << (row % 64);
+  used_words_[row / 64 / 64 % used_words_.size()] |= std::uint64_t{1} << (row / 64 % 64);
   ++size_;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
 #include <vector>
@@ -27,7 +28,11 @@ class RowSet {
     for (std::uint32_t first = places.begin; first < places.end; first += 64) {
       std::uint64_t bits = 0;
       for (std::uint32_t place = std::min(first + 64, places.end); place-- > first;)
-        bits = bits << 1 | static_cast<std::uint64_t>(contains(row_at(place)));
+        bits = bits << 1 | static_cast<std::uint64_t>(may_contain(row_at(place)));
+      for (std::uint64_t left = bits; left != 0; left &= left - 1) {
+        const int bit = std::countr_zero(left);
+        bits ^= static_cast<std::uint64_t>(!contains(row_at(first + bit))) << bit;
+      }
       *mask++ &= ~bits;
     }
   }
@@ -43,9 +48,15 @@ class RowSet {
 
  private:
   std::uint64_t word(std::size_t index) const { return index < words_.size() ? words_[index] : 0; }
+  bool may_contain(std::uint32_t row) const {
+    return ((used_words_[row / 64 / 64 % used_words_.size()] >> (row / 64 % 64)) & 1) != 0;
+  }
 
   std::vector<std::uint64_t> words_;
   std::uint32_t size_ = 0;
+  // A bit for each word that has a member. The rows of one key lie all over a block, and each would miss the CPU's
+  // cache.
+  std::array<std::uint64_t, 32> used_words_{};
 };
 
 // The deleted rows of a block or a memory table; null if there are none. Shared by versions, so changed by copying.

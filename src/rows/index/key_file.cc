@@ -1,5 +1,6 @@
 #include "rows/index/key_file.h"
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
@@ -14,6 +15,11 @@ constexpr std::string_view kSuffix = ".keys.derived";  // The replica spares nam
 constexpr std::size_t kWriteBytes = 1_MiB;
 // To add up that many takes 0.2 ms, or as long as looking up 500 sums.
 constexpr std::size_t kPagesOfABusyToken = 32;
+constexpr std::uint32_t kPagesOfASample = 48;
+// A larger page takes far longer to copy than to ask for.
+constexpr std::size_t kMostKeptBytes = 16_KiB;
+
+SpanStore::Key name_of(std::uint64_t file, std::uint32_t page) { return {.span = {.source = file, .token = page}}; }
 
 std::string path_of(const BlockHome& home, const std::string& name) { return home.folder + "/" + name; }
 
@@ -73,12 +79,15 @@ bool KeyFile::fits(const Head& head, const Shape& shape, std::uint32_t key_posit
 KeyFile::KeyFile(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Shape> shape, std::string name, Head head)
     : head_(std::move(head)),
       id_(home->cache->new_id()),
+      was_kept_(head_.pages.size()),
       home_(std::move(home)),
       shape_(std::move(shape)),
       name_(std::move(name)) {
   for (const Part& part : head_.parts) rows_ += part.rows;
   first_tokens_.reserve(head_.pages.size());
   for (const PageEntry& page : head_.pages) first_tokens_.push_back(page.first_token);
+  for (std::size_t page = kPagesOfASample; page < first_tokens_.size(); page += kPagesOfASample)
+    sampled_tokens_.push_back(first_tokens_[page]);
   for (std::size_t page = kPagesOfABusyToken; page < first_tokens_.size(); page += kPagesOfABusyToken) {
     if (first_tokens_[page] == first_tokens_[page - kPagesOfABusyToken]) busy_tokens_.push_back(first_tokens_[page]);
   }
@@ -89,19 +98,36 @@ KeyFile::KeyFile(std::shared_ptr<const BlockHome> home, std::shared_ptr<const Sh
   home_->keys->add_file(head_.pages.back().end, directory_bytes());
 }
 
-KeyFile::~KeyFile() { home_->keys->forget_file(head_.pages.back().end, directory_bytes()); }
+KeyFile::~KeyFile() {
+  for (std::uint32_t page = 0; page < was_kept_.size(); ++page) {
+    if (was_kept_[page]) home_->keys->pages().forget(name_of(id_, page));
+  }
+  home_->keys->forget_file(head_.pages.back().end, directory_bytes());
+}
 
 std::size_t KeyFile::directory_bytes() const {
-  std::size_t total = head_.pages.size() * (sizeof(PageEntry) + sizeof first_tokens_[0]);
+  std::size_t total = head_.pages.size() * (sizeof(PageEntry) + sizeof first_tokens_[0] + sizeof was_kept_[0]);
   // The head has the texts too.
   for (const KeyColumn& column : columns_) total += column.texts ? 2 * column.texts->size_bytes() : 0;
   return total;
 }
 
+// The first page that starts at or after the token is among these, or follows them.
+Run KeyFile::pages_near(std::int64_t token) const {
+  const std::uint32_t lower =
+      first_reaching(sampled_tokens_, {0, static_cast<std::uint32_t>(sampled_tokens_.size())}, token);
+  return Run{lower * kPagesOfASample, static_cast<std::uint32_t>(first_tokens_.size())}.first(kPagesOfASample);
+}
+
+void KeyFile::prefetch(std::int64_t token) const {
+  const Run near = pages_near(token);
+  rows::prefetch(first_tokens_.data() + near.begin, near.size() * sizeof token);
+}
+
 // A token that does not start a page lies wholly in one. Those of a busy token follow each other by row.
 Run KeyFile::pages_of(std::int64_t token, Run rows) const {
   const auto count = static_cast<std::uint32_t>(first_tokens_.size());
-  const std::uint32_t first = first_reaching(first_tokens_, {0, count}, token);
+  const std::uint32_t first = first_reaching(first_tokens_, pages_near(token), token);
   if (first == count || first_tokens_[first] != token) return {std::max(first, 1U) - 1, first};
   std::uint32_t more = 1;
   while (first + more < count && first_tokens_[first + more] == token) more *= 2;
@@ -114,6 +140,27 @@ Run KeyFile::pages_of(std::int64_t token, Run rows) const {
 }
 
 Result<> KeyFile::read(std::uint32_t page, KeyPage& into) const {
+  std::ignore = TH_TRY(read_bytes(page, into));
+  return into.open(columns_);
+}
+
+Result<> KeyFile::read_or_recall(std::uint32_t page, KeyPage& into) const {
+  SpanStore& kept = home_->keys->pages();
+  const auto copy = [&](std::string_view bytes) {
+    TH_PROBE("rows_key_page_recalled");
+    std::ranges::copy(bytes, into.room(bytes.size()).begin());
+  };
+  if (const SpanStore::Found found = kept.find(name_of(id_, page), copy); found != SpanStore::Found::kept) {
+    const std::string_view bytes = TH_TRY(read_bytes(page, into));
+    if (found == SpanStore::Found::asked_before && bytes.size() <= kMostKeptBytes) {
+      was_kept_[page] = true;
+      kept.keep(name_of(id_, page), bytes);
+    }
+  }
+  return into.open(columns_);
+}
+
+Result<std::string_view> KeyFile::read_bytes(std::uint32_t page, KeyPage& into) const {
   const PageEntry& entry = head_.pages[page];
   const std::uint64_t begin = page == 0 ? 0 : head_.pages[page - 1].end;
   const std::span<char> bytes = into.room(entry.end - begin);
@@ -123,7 +170,7 @@ Result<> KeyFile::read(std::uint32_t page, KeyPage& into) const {
   // The first try has a cold disk fetch the neighbouring pages too, such as the next of a busy key.
   if (!file->read_cached(begin, bytes)) TH_TRY(file->read(begin, bytes));
   if (checksum({bytes.data(), bytes.size()}) != entry.sum) return damaged();
-  return into.open(columns_);
+  return std::string_view(bytes.data(), bytes.size());
 }
 
 }  // namespace th::rows

@@ -68,17 +68,25 @@ class KeyFile : public std::enable_shared_from_this<KeyFile> {
   // Whether the token has many pages.
   bool is_busy(std::int64_t token) const { return std::ranges::binary_search(busy_tokens_, token); }
   std::uint32_t first_row_of(std::uint32_t page) const { return head_.pages[page].first_row; }
-  // Nothing is cached: the operating system holds a page in a third of the room, and to read it takes a microsecond.
+  // A hint to the CPU, ahead of pages_of().
+  void prefetch(std::int64_t token) const;
   // After an error the file is of no use, and its blocks are unharmed.
   Result<> read(std::uint32_t page, KeyPage& into) const;
+  // The same for a page that later scans may well want, such as the one where a window starts. The second read keeps it
+  // in memory, for as long as the file exists at most.
+  Result<> read_or_recall(std::uint32_t page, KeyPage& into) const;
 
  private:
   std::size_t directory_bytes() const;
+  Run pages_near(std::int64_t token) const;
+  Result<std::string_view> read_bytes(std::uint32_t page, KeyPage& into) const;
 
   const Head head_;
   const std::uint64_t id_;
-  std::vector<std::int64_t> first_tokens_;  // Apart from the entries, so that a search touches few cache lines.
+  std::vector<std::int64_t> first_tokens_;    // Apart from the entries, so that a search touches few cache lines.
+  std::vector<std::int64_t> sampled_tokens_;  // Some of those, evenly spaced, to start it with.
   std::vector<std::int64_t> busy_tokens_;
+  mutable std::vector<std::atomic<bool>> was_kept_;  // By page.
   std::vector<KeyColumn> columns_;
   std::optional<std::size_t> text_keys_;
   std::uint32_t rows_ = 0;

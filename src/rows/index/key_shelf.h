@@ -15,7 +15,8 @@ namespace th::rows {
 
 class KeyFiles;
 
-// What the key files of a node share: the sums of their spans, and the turn to be made. Safe from any thread.
+// What the key files of a node share: the sums of their spans, their busy pages, and the turn to be made. Safe from any
+// thread.
 class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
  public:
   // `run_id` is never the same twice.
@@ -30,6 +31,7 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   Result<> remove_leftovers();
 
   SpanStore& spans() { return spans_; }
+  SpanStore& pages() { return pages_; }
 
   // What any of a table's replicas here was asked for by key. Its followers make those files too, so that one that
   // takes over finds them there. Nothing if no replica was asked.
@@ -48,7 +50,8 @@ class KeyShelf : public std::enable_shared_from_this<KeyShelf> {
   const std::shared_ptr<BlockCache> cache_;
   const std::uint64_t run_id_;
   std::atomic<std::uint64_t> names_ = 0;
-  SpanStore spans_{cache_};
+  SpanStore spans_{cache_, /*cache_one_in=*/4};
+  SpanStore pages_{cache_, /*cache_one_in=*/4};
   prometheus::Gauge& disk_gauge_;
   prometheus::Counter& made_;
 

@@ -19,6 +19,8 @@ constexpr std::uint32_t kCutsInABlock = 16;
 // longer than this.
 constexpr std::uint32_t kBlocksOfALongSpan = 4;
 constexpr std::uint32_t kFromTokens = UINT32_MAX;
+// More look-ups than these are not fetched ahead, as they would leave the CPU's cache before their use.
+constexpr std::size_t kMostPrefetches = 64;
 
 std::shared_ptr<const DeadKeys::Latest> dead_keys_of(const Block& block, std::uint32_t key_position) {
   using Held = std::shared_ptr<const DeadKeys::Latest>;
@@ -74,6 +76,33 @@ void KeyedRows::open(const TableVersion& version, const Wanted& wanted) {
     const std::uint32_t at = cover_ ? cover_->loose[left] : static_cast<std::uint32_t>(left);
     if (segments[at].order_reach < window.min) break;
     if (segments[at].order.overlaps(window)) blocks_due_.push_back({at});
+  }
+  if ((files_due_.size() + blocks_due_.size()) * tokens_.size() <= kMostPrefetches) prefetch_sources();
+}
+
+// Each step is taken for all sources, so that their cache misses overlap.
+void KeyedRows::prefetch_sources() const {
+  const auto is_due = [this](const KeyCover::Entry& entry) { return entry.orders.overlaps(wanted_.window); };
+  for (const SegmentRows& due : blocks_due_) {
+    segment(due.segment).block->prefetch();
+    prefetch(segment(due.segment).dead.get(), sizeof(RowSet));
+  }
+  for (const KeyCover::Entry& entry : files_due_) {
+    if (!is_due(entry)) continue;
+    prefetch(entry.file.get(), sizeof(KeyFile));
+    prefetch(entry.parts.data(), std::span(entry.parts).size_bytes());
+  }
+  for (const SegmentRows& due : blocks_due_) segment(due.segment).block->prefetch_cached();
+  for (const KeyCover::Entry& entry : files_due_) {
+    for (const std::int64_t token : is_due(entry) ? tokens_ : tokens_.first(0)) entry.file->prefetch(token);
+  }
+  if (wanted_.key_position != shape().partition) return;
+  for (const SegmentRows& due : blocks_due_) {
+    const auto cached = segment(due.segment).block->cached();
+    const KeyIndex* const index = cached ? cached->loaded_key_index() : nullptr;
+    if (index == nullptr) continue;
+    for (const std::int64_t token : tokens_) index->prefetch(token);
+    for (const std::uint32_t position : wanted_.positions) cached->prefetch_column(position, RowOrder::by_key);
   }
 }
 
@@ -300,7 +329,7 @@ Result<Run> KeyedRows::enter_page(std::span<const ColumnView*> views) {
   KeyPage& page = held_->page;
   if (held_->file != file || held_->index != pages.begin) {
     held_->file = nullptr;
-    TH_TRY(file->read(pages.begin, page));
+    TH_TRY(pages.size() == 1 ? file->read_or_recall(pages.begin, page) : file->read(pages.begin, page));
     held_->file = file;
     held_->index = pages.begin;
   }
@@ -346,6 +375,7 @@ Result<Run> KeyedRows::enter_block(std::span<const ColumnView*> views) {
         position == wanted_.key_position && position != shape().partition && tokens_tell(shape(), position);
     views[at] = told ? &token_view_ : TH_TRY(pinned_->column(position, RowOrder::by_key));
   }
+  if (block.dead) prefetch(&index_->rows()[places.begin], std::min(places.size(), kMaskRows) * sizeof(std::uint32_t));
   const bool many = wanted_.taker != nullptr && places.size() >= files_->block_rows() / kOfferedOneIn;
   dead_ = many ? dead_among(span_) : DeadKeys::Among{.complete = !block.dead};
   return places;

@@ -47,6 +47,7 @@ class KeyedRows {
   const Segment& segment(std::uint32_t at) const { return version_->layout->segments[at]; }
   bool in_page() const { return span_.file != nullptr; }
 
+  void prefetch_sources() const;
   Result<> plan_file(const KeyCover::Entry& entry);
   Result<> plan_rows_of_file(const KeyCover::Entry& entry, Run rows, Run whole_blocks);
   void plan_blocks_of(const KeyCover::Entry& entry);

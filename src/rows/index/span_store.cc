@@ -6,7 +6,6 @@
 namespace th::rows {
 namespace {
 
-constexpr std::uint64_t kCacheOneIn = 4;
 // The default cache then remembers a million misses, which is a minute of lists or ten seconds of random merchants.
 constexpr std::uint64_t kCacheBytesForASlot = 1_KiB;
 // Its key and string in a table that is about two thirds full.
@@ -25,7 +24,7 @@ SpanStore::~SpanStore() {
   for (const Shard& shard : shards_) cache_->refund(shard.young.charged_bytes + shard.old.charged_bytes);
 }
 
-SpanStore::Found SpanStore::find(const Key& key, Bytes& sums) {
+SpanStore::Found SpanStore::find(const Key& key, absl::FunctionRef<void(std::string_view)> copy) {
   const std::uint64_t hash = Hash()(key);
   Shard& shard = shards_[hash % shards_.size()];
   std::unique_lock lock(shard.mutex);
@@ -34,13 +33,13 @@ SpanStore::Found SpanStore::find(const Key& key, Bytes& sums) {
   std::uint16_t& slot = shard.asked[hash / shards_.size() & (shard.asked.size() - 1)];
   // Each of the three misses the CPU's cache.
   prefetch(&slot, sizeof slot);
-  shard.old.sums.prefetch(key);
-  if (const auto young = shard.young.sums.find(key); young != shard.young.sums.end()) {
-    sums = young->second;
+  shard.old.entries.prefetch(key);
+  if (const auto young = shard.young.entries.find(key); young != shard.young.entries.end()) {
+    copy(young->second);
     return Found::kept;
   }
-  if (auto old = shard.old.sums.extract(key)) {
-    sums = old.mapped();
+  if (auto old = shard.old.entries.extract(key)) {
+    copy(old.mapped());
     add(shard, std::move(lock), key, std::move(old.mapped()));
     return Found::kept;
   }
@@ -48,18 +47,24 @@ SpanStore::Found SpanStore::find(const Key& key, Bytes& sums) {
   return std::exchange(slot, bits) == bits ? Found::asked_before : Found::never_asked;
 }
 
-void SpanStore::keep(const Key& key, std::string_view sums) {
+void SpanStore::keep(const Key& key, std::string_view bytes) {
   Shard& shard = shards_[Hash()(key) % shards_.size()];
-  add(shard, std::unique_lock(shard.mutex), key, Bytes(sums));
+  add(shard, std::unique_lock(shard.mutex), key, Bytes(bytes));
 }
 
-void SpanStore::add(Shard& shard, std::unique_lock<std::mutex> lock, const Key& key, Bytes sums) {
+void SpanStore::forget(const Key& key) {
+  Shard& shard = shards_[Hash()(key) % shards_.size()];
+  const std::lock_guard lock(shard.mutex);
+  for (Generation* generation : {&shard.young, &shard.old}) generation->entries.erase(key);
+}
+
+void SpanStore::add(Shard& shard, std::unique_lock<std::mutex> lock, const Key& key, Bytes bytes) {
   Generation& young = shard.young;
   Generation dropped;
-  if (young.used_bytes > cache_->capacity_bytes() / kCacheOneIn / 2 / shards_.size())
+  if (young.used_bytes > cache_->capacity_bytes() / cache_one_in_ / 2 / shards_.size())
     dropped = std::exchange(shard.old, std::exchange(young, {}));
-  young.used_bytes += kEntryBytes + sums.size();
-  young.sums.insert_or_assign(key, std::move(sums));
+  young.used_bytes += kEntryBytes + bytes.size();
+  young.entries.insert_or_assign(key, std::move(bytes));
   // A little ahead, so that the cache hears of few additions.
   const std::uint64_t more_bytes =
       young.used_bytes > young.charged_bytes ? young.used_bytes + young.used_bytes / 8 - young.charged_bytes : 0;

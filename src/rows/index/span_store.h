@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <mutex>
@@ -9,9 +10,10 @@
 
 namespace th::rows {
 
-// What spans of rows have added up to, on one node. A name changes with its rows, so nothing here is ever stale, and
-// nothing needs to be told of a write. It takes at most a quarter of the row cache: when the young generation has half
-// of that, the old one is dropped, and a hit moves from the old to the young. Safe from any thread.
+// Bytes that follow from spans of rows, such as their sums, on one node. A name changes with its rows, so nothing here
+// is ever stale, and nothing needs to be told of a write. It takes at most a fixed part of the row cache: when the
+// young generation has half of that, the old one is dropped, and a hit moves from the old to the young. Safe from any
+// thread.
 class SpanStore {
  public:
   struct Key {
@@ -22,21 +24,23 @@ class SpanStore {
   // Most spans of a rare key or of a new filter never come again, so only one that has is worth adding up apart.
   enum class Found : std::uint8_t { never_asked, asked_before, kept };
 
-  explicit SpanStore(std::shared_ptr<BlockCache> cache) : cache_(std::move(cache)) {}
+  SpanStore(std::shared_ptr<BlockCache> cache, std::uint64_t cache_one_in)
+      : cache_(std::move(cache)), cache_one_in_(cache_one_in) {}
   SpanStore(const SpanStore&) = delete;
   SpanStore& operator=(const SpanStore&) = delete;
   ~SpanStore();
 
-  // Sets `sums` if they are kept.
-  Found find(const Key& key, Bytes& sums);
-  void keep(const Key& key, std::string_view sums);
+  // Has `copy` take the bytes if they are kept.
+  Found find(const Key& key, absl::FunctionRef<void(std::string_view)> copy);
+  void keep(const Key& key, std::string_view bytes);
+  void forget(const Key& key);
 
  private:
   struct Hash {
     std::size_t operator()(const Key& key) const;
   };
   struct Generation {
-    absl::flat_hash_map<Key, Bytes, Hash> sums;
+    absl::flat_hash_map<Key, Bytes, Hash> entries;
     std::uint64_t used_bytes = 0;
     std::uint64_t charged_bytes = 0;
   };
@@ -47,9 +51,10 @@ class SpanStore {
     std::vector<std::uint16_t> asked;  // Some bits of the latest key that each slot stands for.
   };
 
-  void add(Shard& shard, std::unique_lock<std::mutex> lock, const Key& key, Bytes sums);
+  void add(Shard& shard, std::unique_lock<std::mutex> lock, const Key& key, Bytes bytes);
 
   const std::shared_ptr<BlockCache> cache_;
+  const std::uint64_t cache_one_in_;
   std::array<Shard, 16> shards_;
 };
 

@@ -32,7 +32,7 @@ std::array<std::uint64_t, 2> SpanSums::family() {
 Result<bool> SpanSums::take(const rows::SpanName& name, const rows::KeySpan& span) {
   using enum rows::SpanStore::Found;
   const rows::SpanStore::Key key{family(), name};
-  const auto found = table_->keys->spans().find(key, sums_);
+  const auto found = table_->keys->spans().find(key, [this](std::string_view sums) { sums_ = sums; });
   if (found == asked_before) due_.push_back({key, span});
   // Empty sums say that they would be too large.
   if (found != kept || sums_.empty()) return found == asked_before;

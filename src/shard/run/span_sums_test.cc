@@ -141,7 +141,7 @@ TEST(SpanSums, AnswerAsPlainRunsDoWhateverHappensToTheRows) {
     }
     EXPECT_GT(trial.spared_rows, 0) << path;
   }
-  for (const char* probe : {"rows_key_page", "rows_dead_keys_read"})
+  for (const char* probe : {"rows_key_page", "rows_key_page_recalled", "rows_dead_keys_read"})
     EXPECT_GT(probe_counts()[probe], before[probe]) << probe;
 }
 
