@@ -24,7 +24,7 @@ TEST(RowSet, ClearsJustThePlacesOfItsMembersAtAnyDensityAndSize) {
     }
     const auto count = static_cast<std::uint32_t>(row_at.size());
     const rows::Run places{count / 3, count};
-    Mask mask{};
+    std::array<std::uint64_t, mask_words(300)> mask{};
     fill_mask(places.size(), mask.data());
     dead.clear_from(places, mask.data(), [&](std::uint32_t place) { return row_at[place]; });
     for (std::uint32_t at = 0; at < places.size(); ++at)

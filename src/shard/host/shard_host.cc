@@ -8,6 +8,7 @@
 #include "base/limits.h"
 #include "base/metrics.h"
 #include "shard/run/find_program.h"
+#include "shard/run/likeness.h"
 #include "shard/run/stage_run.h"
 #include "shard/run/versions.h"
 
@@ -207,6 +208,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
     report.partial = std::unexpected(readable.error());
     return reply(accepted.coordinator, std::move(report));
   }
+  setup.likeness = likeness_of(setup.job, setup.order.targets, *setup.shards[0].version);
   auto on_outcome =
       [this, deadline, coordinator = accepted.coordinator, report = std::move(report), arrived = accepted.arrived,
        fenced, wants_receipt = setup.job.wants_receipt, pin = std::move(pin), call = std::move(accepted.call),

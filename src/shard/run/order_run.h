@@ -54,9 +54,10 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
     std::size_t most_keys = SIZE_MAX;               // See Adder.
     std::vector<std::uint64_t> spent_us;            // By shard, in earlier starts.
     std::shared_ptr<MemoryAccount::Holder> holder;  // Of what its call keeps here meanwhile. May be null.
+    std::uint64_t likeness = 0;                     // See Scheduler::Turn.
 
     bool is_withdrawn() const { return withdrawn && *withdrawn; }
-    Scheduler::Turn turn() const { return {order, deadline}; }
+    Scheduler::Turn turn() const { return {order, deadline, likeness}; }
   };
 
   struct Outcome {

@@ -1,6 +1,10 @@
 #include "shard/run/scheduler.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+
+#include "base/check.h"
 
 namespace th {
 namespace {
@@ -9,11 +13,19 @@ constexpr unsigned kSpareWorkers = 2;  // As many as os/loop/threads.cc adds to 
 // After this many stopped tasks in a row, only one in as many still tries its place. Second starts then cost an eighth.
 constexpr unsigned kUsuallyLong = 8;
 constexpr std::size_t kRememberedQueues = 64;  // Each choice looks at all of them, so idle ones beyond this go.
+// Calls that cost more would hold up those that they pass, and gain little.
+constexpr Duration kMostCostInABatch = 2ms;
+// Of the time that a call has left when it is due. That is 70 to 100 ms with the default deadline.
+constexpr int kSlackOneIn = 8;
+constexpr Duration kMostSlack = 100ms;
 
 }  // namespace
 
-Scheduler::Turn::Turn(const Order& order, Instant deadline) : cost(order.priority->cost_us) {
-  if (order.priority->lead_us != 0) due = deadline - Duration(order.priority->lead_us);
+Scheduler::Turn::Turn(const Order& order, Instant deadline, std::uint64_t likeness)
+    : cost(order.priority->cost_us), likeness(likeness) {
+  const Duration lead(order.priority->lead_us);
+  if (lead != 0us) due = deadline - lead;
+  slack = std::clamp(lead / kSlackOneIn, 0us, kMostSlack);
 }
 
 Scheduler::Scheduler(Env& env, Pool pool)
@@ -41,7 +53,9 @@ void Scheduler::submit(FlowId id, Duration expected, Place place, Task task, uns
 
 void Scheduler::submit(FlowId id, Turn turn, Duration expected, Place place, Task task) {
   const bool is_long = turn.due && std::max(expected, turn.cost) > kLongTask;
-  enqueue(id, place, {std::move(task), expected, turn.due, is_long}, 1);
+  const bool suits_a_batch = place == Place::back && std::max(expected, turn.cost) <= kMostCostInABatch;
+  enqueue(id, place, {std::move(task), expected, turn.due, is_long, suits_a_batch ? turn.slack : 0us, turn.likeness},
+          1);
 }
 
 void Scheduler::enqueue(FlowId id, Place place, Queued queued, unsigned weight) {
@@ -113,6 +127,33 @@ bool Scheduler::hire(Instant now) {
   return true;
 }
 
+// All of the batch become due with its first. Their times of arrival stay in place, for queueing_delay().
+void Scheduler::make_batch(Queue& queue) {
+  const Instant due = *queue.tasks.front().due;
+  Instant until = Instant::max();
+  for (const auto& [key, other] : queues_) {
+    if (other.principal != queue.principal && !other.tasks.empty())
+      until = std::min(until, other.tasks.front().due.value_or(until));
+  }
+  absl::InlinedVector<std::pair<std::uint64_t, std::size_t>, 64> order;
+  for (const Queued& next : queue.tasks) {
+    if (next.slack == 0us || *next.due > until) break;
+    until = std::min(until, *next.due + next.slack);
+    order.emplace_back(next.likeness, order.size());
+  }
+  if (order.size() < 2) return;
+  TH_PROBE("scheduler.batched");
+  std::ranges::sort(order);
+  absl::InlinedVector<Queued, 16> batch;
+  batch.reserve(order.size());
+  for (const auto& [likeness, at] : order)
+    batch.push_back({.task = std::move(queue.tasks[at].task),
+                     .expected = queue.tasks[at].expected,
+                     .due = due,
+                     .since = queue.tasks[batch.size()].since});
+  std::ranges::move(batch, queue.tasks.begin());
+}
+
 std::int64_t Scheduler::busy_weight_of(PrincipalId principal) const {
   std::int64_t weight = 0;
   for (const auto& [key, queue] : queues_) weight += queue.principal == principal && !queue.idle() ? queue.weight : 0;
@@ -122,6 +163,7 @@ std::int64_t Scheduler::busy_weight_of(PrincipalId principal) const {
 void Scheduler::work() {
   std::unique_lock lock(mutex_);
   for (Instant now = env_.loop.now(); Queue* const queue = next_queue(now);) {
+    if (queue->tasks.front().slack != 0us) make_batch(*queue);
     Queued queued = std::move(queue->tasks.front());
     queue->tasks.pop_front();
     served_floor_ = std::max(served_floor_, queue->served);

@@ -19,6 +19,9 @@ namespace th {
 // the order of their Turns, which is the same on all hosts. Among other tasks, and between those and the calls, the
 // queue that has had the least time goes next.
 //
+// Like calls cost less in a row, as they share the CPU's cache. So the cheap calls of one queue that are due at about
+// the same time run as a batch, sorted by likeness. A batch never passes a call of another principal.
+//
 // As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
 // that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
 // others by its share of the cores and no more.
@@ -38,10 +41,12 @@ class Scheduler {
   // An order's Priority, on this node's clock.
   struct Turn {
     Turn() = default;
-    Turn(const Order& order, Instant deadline);
+    Turn(const Order& order, Instant deadline, std::uint64_t likeness = 0);
 
     std::optional<Instant> due;
     Duration cost{};
+    Duration slack{};            // It may be passed by tasks that are due this much later.
+    std::uint64_t likeness = 0;  // Tasks that read the same memory have numbers that are close together.
   };
   // `place`, or Place::dear if all its recent tasks were stopped, so that they do not all start twice.
   Place likely_place(FlowId id, Place place);
@@ -71,6 +76,8 @@ class Scheduler {
     Duration expected;
     std::optional<Instant> due;
     bool is_long = false;  // By what is known of its call.
+    Duration slack{};      // Zero if it takes part in no batch, or is in one.
+    std::uint64_t likeness = 0;
     Instant since;
   };
   struct Queue {
@@ -101,6 +108,7 @@ class Scheduler {
   void work();
   bool has_room(const Queue& queue, Instant now) const;
   Queue* next_queue(Instant now);
+  void make_batch(Queue& queue);
   std::int64_t busy_weight_of(PrincipalId principal) const;
 
   Env& env_;

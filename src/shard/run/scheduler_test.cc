@@ -29,10 +29,10 @@ class SchedulerTest : public testing::Test {
   }
 
   // As the door expects it.
-  void submit_call(FlowId flow, char mark, Duration due_in, Duration cost) {
+  void submit_call(FlowId flow, char mark, Duration due_in, Duration cost, std::uint64_t likeness = 0) {
     Order order;
     order.priority.set(3, {(800ms - due_in).count(), static_cast<std::uint32_t>(cost.count())});
-    scheduler_.submit(flow, {order, Instant(800ms)}, {}, back, [this, mark, cost] {
+    scheduler_.submit(flow, {order, Instant(800ms), likeness}, {}, back, [this, mark, cost] {
       fake::Cpu::spend(cost);
       ended_ += mark;
     });
@@ -61,6 +61,24 @@ TEST_F(SchedulerTest, RunsTheTasksOfCallsInTheOrderInWhichTheyAreDueWhateverThei
     submit_call(flow_of(mark % 2 == 0 ? kAnn : kBob, "risk", 0), mark, (mark - 'a') * 10ms, 30ms);
   world_.run_for(1s);
   EXPECT_EQ(ended_, "abcde");
+}
+
+TEST_F(SchedulerTest, LikeCallsRunInARowUnlessOneIsDueMuchLater) {
+  for (int at = 0; at < 12; ++at) submit_call(flow_, static_cast<char>('c' - at % 3), at * 18ms, 100us, 2 - at % 3);
+  world_.run_for(1s);
+  EXPECT_EQ(ended_,
+            "aabbcc"
+            "abbcc"
+            "a");
+}
+
+TEST_F(SchedulerTest, ABatchPassesNeitherAnExpensiveCallNorThatOfAnotherPrincipal) {
+  const FlowId bob = flow_of(kBob, "risk", 0);
+  submit_call(bob, 'X', 0ms, 15ms);  // It takes the spare thread, so his next call stays queued.
+  for (Duration due_in = 1ms; const char mark : {'b', 'a', 'D', 'f', 'e', 'Y', 'd', 'c'})
+    submit_call(mark == 'Y' ? bob : flow_, mark, due_in += 1ms, mark == 'D' ? 3ms : 100us, mark);
+  world_.run_for(1s);
+  EXPECT_EQ(ended_, "abDefdcXY");
 }
 
 TEST_F(SchedulerTest, TheLongCallsOfManyPrincipalsLeaveAThreadToACheapOneThatIsDueLater) {
