@@ -61,6 +61,17 @@ std::uint64_t BlockCache::settled_bytes() const {
   return used - std::min(used, on_trial_.part_bytes + groups_.part_bytes);
 }
 
+// A slot has the high bits of a name, and in its lowest whether that came before.
+void BlockCache::note_wanted(std::uint64_t name) {
+  std::atomic<std::uint32_t>& slot = wanted_[name % wanted_.size()];
+  const std::uint32_t once = (name >> 32) & ~1U;
+  slot.store((slot.load(std::memory_order_relaxed) & ~1U) == once ? once | 1 : once, std::memory_order_relaxed);
+}
+
+bool BlockCache::was_wanted(std::uint64_t name) const {
+  return wanted_[name % wanted_.size()].load(std::memory_order_relaxed) == (name >> 32 | 1);
+}
+
 void BlockCache::refund(std::uint64_t size_bytes) {
   used_bytes_ -= size_bytes;
   used_gauge_.Decrement(static_cast<double>(size_bytes));

@@ -26,7 +26,7 @@ class Block;
 //     leave no marks, since those that go through a table side by side read each page many times and then never again.
 //   - CachedBlocks are settled, and so is a page that ends its trial with a mark.
 //   - Maps of strips are small and dear to make, so they keep up to an eighth of the cache whatever else happens.
-//   - Groups of rows and their sums keep up to a quarter, and come in only when a second call wants them.
+//   - Groups of rows and their sums keep up to a quarter, and come in only when a third call wants them.
 // Safe from any thread.
 class BlockCache {
  public:
@@ -37,10 +37,9 @@ class BlockCache {
   // For a part whose memory is counted already.
   void admit(const Block& block, PartId part, std::size_t size_bytes);
   // Remembers about as many names as there is room for groups. It may err either way.
-  void note_wanted(std::uint64_t name) { wanted_[name % wanted_.size()].store(name >> 32, std::memory_order_relaxed); }
-  bool was_wanted(std::uint64_t name) const {
-    return wanted_[name % wanted_.size()].load(std::memory_order_relaxed) == name >> 32;
-  }
+  void note_wanted(std::uint64_t name);
+  // Twice. Of the cuts that fall anywhere in a host's year, one in eight meets an earlier one by chance.
+  bool was_wanted(std::uint64_t name) const;
   // Both at once.
   bool is_wanted_again(std::uint64_t name) { return was_wanted(name) || (note_wanted(name), false); }
   // Counts memory, and evicts if there is too much.

@@ -24,6 +24,20 @@ void add_read_of_cut(const rows::Block& block, std::uint32_t position, std::int6
   reads.push_back({&block, position, {guess - std::min(guess, kRowsBesideAGuess), guess + kRowsBesideAGuess}});
 }
 
+// From the first of so many rows that is in the window to the last.
+rows::Run hull_inside(const rows::Packed& orders, std::uint32_t rows, rows::Range window) {
+  rows::Mask mask;
+  rows::fill_mask(rows, mask.data());
+  rows::keep_inside(orders, {0, rows}, window, mask.data());
+  rows::Run hull;
+  for (std::uint32_t word = 0; word < rows::mask_words(rows); ++word) {
+    if (mask[word] == 0) continue;
+    if (hull.end == 0) hull.begin = 64 * word + std::countr_zero(mask[word]);
+    hull.end = 64 * word + std::bit_width(mask[word]);
+  }
+  return hull;
+}
+
 }  // namespace
 
 // Only now, so that an order's own rounds and tries do not count as a second call.
@@ -97,9 +111,13 @@ Result<rows::Run> Edges::cut(const rows::Block& block, rows::Range window) {
   if (const auto* const known = std::ranges::find(cuts_, &block, &KnownCut::block);
       known != cuts_.end() && known->window.min == window.min && known->window.max == window.max)
     return known->rows;
-  if (const auto whole = pin_if_busy(block))
-    return narrow(TH_TRY(whole->column(*order, misses_))->values, {0, summary.rows}, summary.order, window);
-  return rows::BlockReader(block, rows::Caching::on, &misses_).rows_within(window);
+  const auto whole = pin_if_busy(block);
+  if (!whole) return rows::BlockReader(block, rows::Caching::on, &misses_).rows_within(window);
+  const rows::Packed& orders = TH_TRY(whole->column(*order, misses_))->values;
+  // The end of a window that has moved has passed no row in most blocks.
+  const rows::Run rest = narrow(orders, {0, summary.rows}, summary.order, {window.min, INT64_MAX});
+  if (rest.size() == 0 || orders[rest.begin] > window.max) return rest.first(0);
+  return narrow(orders, rest, {orders[rest.begin], summary.order.max}, window);
 }
 
 Result<rows::Located> Edges::locate(const rows::Block& block, rows::Range window) {
@@ -128,10 +146,8 @@ void Edges::add_memory(Tag tag, const rows::TableVersion& version, rows::Range w
   const auto order = version.layout->shape->order;
   if (!order || window.contains(version.memory_order)) {
     window = rows::Range::all();
-  } else {
-    const rows::Packed& orders = version.memory->column(*order).values;
-    while (run.size() > 0 && !window.contains(orders[run.end - 1])) --run.end;
-    while (run.size() > 0 && !window.contains(orders[run.begin])) ++run.begin;
+  } else if (run.size() <= rows::kMaskRows) {
+    run = hull_inside(version.memory->column(*order).values, run.size(), window);
   }
   if (run.size() > 0)
     add(tag, {.memory = version.memory.get(), .rows = run, .window = window, .dead = version.memory_dead.get()});

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/limits.h"
+#include "base/metrics.h"
 
 namespace th::sums {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kProvenLife = 10min;
 constexpr Duration kTendEvery = 30s;
 // On either side. A day, a week and a month may start together, and so may those of several zones.
 constexpr int kMostNeighbours = 6;
+constexpr std::size_t kMostSliding = 8;
+constexpr std::size_t kMostPrefetchedBytes = 1_KiB;
 constexpr std::size_t kBookkeepingBytes = 160;
 
 std::uint64_t distance(std::int64_t one, std::int64_t other) {
@@ -31,6 +34,7 @@ std::size_t KeptWindow::size_bytes() const {
 KeptWindows::KeptWindows(Env& env)
     : env_(env),
       next_tending_(env.loop),
+      size_gauge_(env.metrics.gauge("sums_kept_window_bytes", "Memory held by kept windows")),
       account_([this] { return size_bytes(); },
                [this](std::uint64_t size_bytes) {
                  const std::lock_guard lock(mutex_);
@@ -58,43 +62,71 @@ KeptWindows::Place KeptWindows::find(std::uint64_t family, std::span<const rows:
   return place;
 }
 
+KeptWindows::Slot KeptWindows::take_nearest(Windows& windows, Ends ends) {
+  auto& [sliding, resting] = windows;
+  std::uint64_t least = UINT64_MAX;
+  const auto is_nearer = [&](const auto& each) {
+    const std::uint64_t below = distance(each.first.first, ends.first);
+    const std::uint64_t above = distance(each.first.second, ends.second);
+    const std::uint64_t most = std::min(least, each.second.reach);
+    if (below > most || above > most - below) return false;
+    least = below + above;
+    return true;
+  };
+  auto slid = sliding.end();
+  for (auto each = sliding.begin(); each != sliding.end(); ++each) slid = is_nearer(*each) ? each : slid;
+  auto rested = resting.end();
+  if (slid == sliding.end() || least > slid->second.reach / 8) {
+    const auto look_at = [&](auto each) { rested = is_nearer(*each) ? each : rested; };
+    auto before = resting.lower_bound(ends);
+    auto after = before;
+    for (int step = 0; step < kMostNeighbours && least > 0; ++step) {
+      if (after != resting.end()) look_at(after++);
+      if (before != resting.begin()) look_at(--before);
+    }
+  }
+  if (rested != resting.end()) return std::move(resting.extract(rested).mapped());
+  if (slid == sliding.end()) return {};
+  Slot slot = std::move(slid->second);
+  sliding.erase(slid);
+  return slot;
+}
+
 std::unique_ptr<KeptWindow> KeptWindows::take(const Place& place, rows::Range window) {
   const std::lock_guard lock(mutex_);
   const auto found = windows_.find({place.family, place.name});
-  if (found == windows_.end()) return nullptr;
-  Slots& slots = found->second;
-  auto nearest = slots.end();
-  std::uint64_t least = UINT64_MAX;
-  const auto look_at = [&](Slots::iterator each) {
-    const std::uint64_t below = distance(each->first.first, window.min);
-    const std::uint64_t above = distance(each->first.second, window.max);
-    const std::uint64_t most = std::min(least, each->second.reach);
-    if (below <= most && above <= most - below) std::tie(nearest, least) = std::pair(each, below + above);
-  };
-  auto before = slots.lower_bound({window.min, window.max});
-  auto after = before;
-  for (int step = 0; step < kMostNeighbours && least > 0; ++step) {
-    if (after != slots.end()) look_at(after++);
-    if (before != slots.begin()) look_at(--before);
-  }
-  if (nearest == slots.end()) return nullptr;
-  windows_bytes_ -= nearest->second.size_bytes;
-  std::unique_ptr<KeptWindow> kept = std::move(nearest->second.kept);
-  slots.erase(nearest);
-  return std::ranges::equal(kept->marks, place.trails, {}, &KeptWindow::Mark::trail, &Trail::id) ? std::move(kept)
-                                                                                                 : nullptr;
+  if (found == windows_.end() || window.empty()) return nullptr;
+  Slot slot = take_nearest(found->second, {window.min, window.max});
+  if (!slot.kept) return nullptr;
+  windows_bytes_ -= slot.size_bytes;
+  const KeptWindow& kept = *slot.kept;
+  rows::prefetch(&kept, sizeof kept);
+  rows::prefetch(kept.legend.data(), 1);
+  rows::prefetch(kept.values.data(), std::min(std::span(kept.values).size_bytes(), kMostPrefetchedBytes));
+  if (!std::ranges::equal(kept.marks, place.trails, {}, &KeptWindow::Mark::trail, &Trail::id)) return nullptr;
+  return std::move(slot.kept);
 }
 
 void KeptWindows::put(const Place& place, std::unique_ptr<KeptWindow> kept) {
-  const rows::Range window = kept->window;
-  Slot slot{kept->reach, env_.loop.now() + (kept->is_proven ? kProvenLife : kLife), kept->size_bytes(), nullptr};
-  slot.kept = std::move(kept);
+  const bool slides = kept->slides;
+  std::pair<Ends, Slot> entry{
+      Ends{kept->window.min, kept->window.max},
+      Slot{kept->reach, env_.loop.now() + (kept->is_proven ? kProvenLife : kLife), kept->size_bytes()}};
+  entry.second.kept = std::move(kept);
   const std::lock_guard lock(mutex_);
   // Otherwise a few large ones would push out all others.
-  if (slot.size_bytes > capacity_bytes() / 32) return;
-  Slot& own = windows_[{place.family, place.name}][{window.min, window.max}];
-  windows_bytes_ += slot.size_bytes - (own.kept ? own.size_bytes : 0);
-  std::swap(own, slot);
+  if (entry.second.size_bytes > capacity_bytes() / 32) return;
+  windows_bytes_ += entry.second.size_bytes;
+  auto& [sliding, resting] = windows_[{place.family, place.name}];
+  if (slides) sliding.emplace_back(entry.first, std::exchange(entry.second, Slot()));
+  if (sliding.size() > kMostSliding) {
+    entry = std::move(sliding.front());
+    sliding.erase(sliding.begin());
+  }
+  if (entry.second.kept) {
+    std::swap(resting.try_emplace(entry.first, Slot()).first->second, entry.second);
+    windows_bytes_ -= entry.second.size_bytes;
+  }
   if (windows_bytes_ > capacity_bytes()) shrink_to(capacity_bytes() - capacity_bytes() / 16);
 }
 
@@ -102,8 +134,9 @@ void KeptWindows::shrink_to(std::uint64_t size_bytes) {
   if (windows_bytes_ <= size_bytes) return;
   TH_PROBE("sums.windows_evicted");
   std::vector<Instant> lives;
-  for (const auto& [name, slots] : windows_) {
-    for (const auto& [ends, slot] : slots) lives.push_back(slot.wanted_until);
+  for (const auto& [name, windows] : windows_) {
+    for (const auto& [ends, slot] : windows.sliding) lives.push_back(slot.wanted_until);
+    for (const auto& [ends, slot] : windows.resting) lives.push_back(slot.wanted_until);
   }
   // It takes them to be of one size, and so may need a few rounds.
   for (auto first = lives.begin(); windows_bytes_ > size_bytes;) {
@@ -116,12 +149,15 @@ void KeptWindows::shrink_to(std::uint64_t size_bytes) {
 }
 
 void KeptWindows::drop_unwanted_by(Instant instant) {
+  const auto goes = [&](const auto& each) {
+    if (each.second.wanted_until <= instant) windows_bytes_ -= each.second.size_bytes;
+    return each.second.wanted_until <= instant;
+  };
   absl::erase_if(windows_, [&](auto& named) {
-    absl::erase_if(named.second, [&](const auto& each) {
-      if (each.second.wanted_until <= instant) windows_bytes_ -= each.second.size_bytes;
-      return each.second.wanted_until <= instant;
-    });
-    return named.second.empty();
+    auto& [sliding, resting] = named.second;
+    std::erase_if(sliding, goes);
+    absl::erase_if(resting, goes);
+    return sliding.empty() && resting.empty();
   });
 }
 
@@ -130,6 +166,7 @@ void KeptWindows::tend() {
   const std::lock_guard lock(mutex_);
   drop_unwanted_by(now);
   absl::erase_if(trails_, [now](const auto& each) { return each.second.used + kLife <= now; });
+  size_gauge_.Set(static_cast<double>(windows_bytes_));
   is_tended_ = !windows_.empty() || !trails_.empty();
   if (is_tended_) next_tending_.start(kTendEvery, [this] { tend(); });
 }

@@ -8,6 +8,10 @@
 #include "shard/sums/top_sum.h"
 #include "shard/sums/trail.h"
 
+namespace prometheus {
+class Gauge;
+}
+
 namespace th::sums {
 
 // What the live rows of one window of one family come to, in one version of each of some partitions.
@@ -23,6 +27,7 @@ struct KeptWindow {
   rows::Range window;
   std::uint64_t reach = 0;             // If its two ends have to move farther than this, stored sums cost less.
   bool is_proven = false;              // A second order has had use of it.
+  bool slides = false;                 // Some order has moved its ends.
   absl::InlinedVector<Mark, 4> marks;  // By shard.
   Bytes legend;
   std::vector<Int128> values;               // The legend's sums, and then its peaks.
@@ -55,14 +60,20 @@ class KeptWindows {
   std::uint64_t size_bytes() const;
 
  private:
+  using Ends = std::pair<std::int64_t, std::int64_t>;
   // It has all that a search or an eviction looks at.
   struct Slot {
-    std::uint64_t reach;
+    std::uint64_t reach = 0;
     Instant wanted_until;
-    std::size_t size_bytes;
+    std::size_t size_bytes = 0;
     std::unique_ptr<KeptWindow> kept;
   };
-  using Slots = absl::btree_map<std::pair<std::int64_t, std::int64_t>, Slot>;  // By the window's ends.
+  // Those of one place.
+  struct Windows {
+    // The few whose ends moved most lately. They get most orders, and a search of the tree misses the CPU's cache.
+    std::vector<std::pair<Ends, Slot>> sliding;
+    absl::btree_map<Ends, Slot> resting;
+  };
   struct Followed {
     std::shared_ptr<Trail> trail;
     Instant used;
@@ -70,15 +81,17 @@ class KeptWindows {
 
   std::uint64_t capacity_bytes() const;
   void tend();
-  // These two need the lock.
+  // These need the lock.
+  static Slot take_nearest(Windows& windows, Ends ends);
   void shrink_to(std::uint64_t size_bytes);
   void drop_unwanted_by(Instant instant);
 
   Env& env_;
   Timer next_tending_;
+  prometheus::Gauge& size_gauge_;
 
-  mutable std::mutex mutex_;                                                     // Guards the rest.
-  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Slots> windows_;  // By family and name.
+  mutable std::mutex mutex_;                                                       // Guards the rest.
+  absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Windows> windows_;  // By family and name.
   absl::flat_hash_map<const rows::Journal*, Followed> trails_;
   std::uint64_t last_trail_ = 0;
   std::uint64_t windows_bytes_ = 0;

@@ -67,7 +67,7 @@ void SeenPeaks::grow_to(std::size_t cells) {
   for (PeakCells* peaks : {&sure, &claimed, &gone}) peaks->resize(cells, kNoPeak);
 }
 
-PeakSearch::PeakSearch(const Cells& cells, SeenPeaks seen) : cells_(cells) {
+PeakSearch::PeakSearch(const Cells& cells, SeenPeaks seen, Scanned scanned) : cells_(cells), scanned_(scanned) {
   seen.grow_to(cells.peaks());
   for (std::size_t cell = 0; cell < cells.peaks(); ++cell) {
     Int128& claimed = seen.claimed[cell];
@@ -93,10 +93,11 @@ PeakCells PeakSearch::finish() && {
   return std::move(claimed_);
 }
 
-Result<> PeakSearch::search(const Cover& cover, std::uint64_t family, rows::Range window, SeriesReader& reader,
+Result<> PeakSearch::search(const Cover& cover, std::uint64_t family, rows::Range window, SeriesReader* reader,
                             Locate locate, Scan scan) {
-  for (const Part& part : cover.parts) TH_TRY(open(part, {family, window, reader, locate, scan}));
-  return {};
+  for (const Part& part : cover.parts) TH_TRY(open(part, {family, window, *reader, locate, scan}));
+  if (scanned_ == Scanned::seen || is_settled()) return {};
+  return scan({.block = nullptr, .orders = window, .role = Role::live}, best());
 }
 
 Result<> PeakSearch::open(const Part& part, const Walk& walk) {
@@ -120,9 +121,8 @@ Result<> PeakSearch::open(const Part& part, const Walk& walk) {
 
 Result<> PeakSearch::open_block(const Part& part, const Walk& walk) {
   const rows::Block& block = *part.block;
-  const Series* const series = series_of_block(part, walk.family);
-  // The window has had its live rows already.
-  if (part.is_scanned) return {};
+  const Series* const series = part.is_scanned ? nullptr : series_of_block(part, walk.family);
+  if (part.is_scanned && scanned_ == Scanned::seen) return {};
   const rows::Located at = TH_TRY(walk.locate(block, walk.window));
   if (at.outer.size() == 0) return {};
   if (series == nullptr) return walk.scan({&block, at.outer, walk.window, Role::live, part.dead}, best());

@@ -22,14 +22,17 @@ struct SeenPeaks {
 // only those of the rest that could beat them. One thread.
 class PeakSearch {
  public:
-  // Raises the peaks by the live rows of an edge.
+  // Raises the peaks by the live rows of an edge. One without a block is of the memory table.
   using Scan = absl::FunctionRef<Result<>(const WindowPlan::Edge& edge, PeakCells& peaks)>;
 
-  PeakSearch(const Cells& cells, SeenPeaks seen);
+  // Whether what was seen has the live rows of the blocks that are scanned, and of the memory tables.
+  enum class Scanned : std::uint8_t { seen, unseen };
+
+  PeakSearch(const Cells& cells, SeenPeaks seen, Scanned scanned);
 
   bool is_settled() const;
-  // Until it is settled, for each partition of the window.
-  Result<> search(const Cover& cover, std::uint64_t family, rows::Range window, SeriesReader& reader, Locate locate,
+  // Until it is settled, for each partition of the window. The reader may be null if the cover has no block.
+  Result<> search(const Cover& cover, std::uint64_t family, rows::Range window, SeriesReader* reader, Locate locate,
                   Scan scan);
   PeakCells finish() &&;
 
@@ -42,6 +45,7 @@ class PeakSearch {
   PeakCells& best();
 
   const Cells& cells_;
+  const Scanned scanned_;
   PeakCells claimed_;
   PeakCells best_;  // Above all values in a cell that is not in doubt.
 };

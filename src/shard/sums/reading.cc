@@ -185,12 +185,9 @@ Result<Reading::Moved> Reading::move(KeptWindow& from, const KeptWindows::Place&
   TH_TRY(run_function());
   edges_.clear();
   charge(0, tables_.size());
-  PeakSearch search(cells_, std::move(peaks_));
-  if (!search.is_settled()) {
-    TH_PROBE("sums.moved_window_lost_a_peak");
-    return Moved::never;
-  }
-  settled_peaks_ = std::move(search).finish();
+  // Nobody has counted the blocks that lack sums.
+  TH_TRY(settle_peaks(PeakSearch::Scanned::unseen, 4 * most_moved_rows(env_.limits) * tables_.size()));
+  if (!misses_.empty()) return Moved::never;
   is_unchanged_ =
       std::ranges::all_of(tallied_, [](const Tallied& it) { return it.added_rows + it.subtracted_rows == 0; });
   return Moved::yes;
@@ -198,6 +195,7 @@ Result<Reading::Moved> Reading::move(KeptWindow& from, const KeptWindows::Place&
 
 bool Reading::keep(KeptWindow& into, const KeptWindows::Place& place) && {
   if (large_ || cells_.size() > kMostKeptCells || window_.empty()) return false;
+  into.slides = into.slides || (into.is_proven && (into.window.min != window_.min || into.window.max != window_.max));
   into.window = window_;
   into.reach = reach_;
   into.marks.clear();
@@ -334,11 +332,14 @@ Result<> Reading::add(const Emitted& emitted) {
   return tops_ && searched_ == nullptr ? tops_->add(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles) : Result<>();
 }
 
-Result<> Reading::settle_peaks() {
-  PeakSearch search(cells_, std::move(peaks_));
+Result<> Reading::settle_peaks(PeakSearch::Scanned scanned, std::uint64_t most_rows) {
+  PeakSearch search(cells_, std::move(peaks_), scanned);
   for (std::size_t shard = 0; shard < tables_.size() && !search.is_settled(); ++shard) {
     TH_PROBE("sums.peak_in_doubt");
+    if (scanned == PeakSearch::Scanned::unseen) TH_PROBE("sums.moved_window_lost_a_peak");
     const auto scan = [&](const WindowPlan::Edge& edge, PeakCells& peaks) -> Result<> {
+      if (edge.rows.size() > most_rows) return fail(Code::budget, "rows", "a peak lies among too many rows");
+      most_rows -= edge.rows.size();
       charge(shard);
       searched_ = &peaks;
       TH_TRY(edges_.enter(*tables_[shard]));
@@ -347,7 +348,8 @@ Result<> Reading::settle_peaks() {
       searched_ = nullptr;
       return {};
     };
-    TH_TRY(search.search(*covers_[shard], family_, window_, *reader_, std::bind_front(&Edges::locate, &edges_), scan));
+    TH_TRY(search.search(*covers_[shard], family_, window_, reader_ ? &*reader_ : nullptr,
+                         std::bind_front(&Edges::locate, &edges_), scan));
     charge(shard);
   }
   settled_peaks_ = std::move(search).finish();
@@ -400,7 +402,7 @@ Result<bool> Reading::add_up() {
     TH_TRY(read_plans(first, std::min(kShardsAtOnce, plans_.size() - first)));
   if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
-  if (misses_.empty()) TH_TRY(settle_peaks());
+  if (misses_.empty()) TH_TRY(settle_peaks(PeakSearch::Scanned::seen, UINT64_MAX));
   return misses_.empty();
 }
 

@@ -73,7 +73,7 @@ class Reading final : RowSource, EmitSink {
   Result<> read_edges();
   Result<> read_open_buckets();
   Result<> run_function();
-  Result<> settle_peaks();
+  Result<> settle_peaks(PeakSearch::Scanned scanned, std::uint64_t most_rows);
   std::span<const abi::Rank> ranks() const;
   Result<Bytes> large_partial();
   Result<OrderRun::Outcome> outcome();

@@ -122,7 +122,7 @@ class SeriesReader {
       : cells_(cells), files_(files), misses_(misses) {}
 
   // Adds or subtracts the record `end` less the record `begin`, and returns its rows. `tops` may be null.
-  // If the series' block is given, the row cache keeps the records that a second order wants.
+  // If the series' block is given, the row cache keeps the records that orders keep wanting.
   Result<std::int64_t> add(const Series& series, rows::Run members, int sign, SumCells& sums, TopCells* tops,
                            const rows::Block* block = nullptr);
   // Two steps that have the CPU fetch those records, with PartHints::prefetch() between them.

@@ -95,8 +95,8 @@ class SummingHost : public Host {
       return world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
     };
     const auto outcome = run();
-    // The second puts the rows and records at its cuts into the cache, and the third finds them there.
-    for (int again = 0; again < 2 && outcome.details[0].served == Served::sums; ++again)
+    // The third puts the rows and records at its cuts into the cache, and the fourth finds them there.
+    for (int again = 0; again < 3 && outcome.details[0].served == Served::sums; ++again)
       EXPECT_EQ(seen(run(), job), seen(outcome, job)) << "stage " << job.stage << " again at " << clock();
     setup.plain = true;
     const auto scan_plainly = [&] { return world().await<OrderRun::Outcome>([&](auto done) { scan(setup, done); }); };
@@ -293,7 +293,7 @@ TEST(SumRunner, MovedWindowsAgreeWithAScanThroughEveryChange) {
       const Versions& fenced = host.random().chance(0.7) ? earlier[0] : earlier[host.below(std::ssize(earlier))];
       if (!host.expect_same(job, fenced)) continue;
       ++orders;
-      moved += host.count("sums_moved_windows_total") - before == 3 ? 1 : 0;
+      moved += host.count("sums_moved_windows_total") - before == 4 ? 1 : 0;
     }
   }
   EXPECT_GT(moved, orders / 3);
@@ -317,6 +317,9 @@ TEST(SumRunner, AKeptWindowReadsOnlyTheRowsThatDifferAndKeepsToItsMemory) {
   host.insert(0);
   host.replace(9000, 9000);
   EXPECT_EQ(read(3002, 30'000), 5U);
+  // Its ends pass each other.
+  for (std::int64_t half = 60; half > -20; half -= 7)
+    host.expect_same(job_for("/spenders", window(7000 - half, 7000 + half)));
   for (std::int64_t from = 0; from < 20'000; from += 400) {
     for (std::int64_t to = from + 50; to < from + 4000; to += 400) read(from, to);
   }
