@@ -120,6 +120,30 @@ def test_another_reading_of_a_delta_row_is_no_change(cluster: Cluster, tmp_path:
     assert rewrite("Di") == ([1] if change == "dropped column" else [1, 2, 3])
 
 
+@pytest.mark.parametrize(
+    ("migration", "flags", "expected"),
+    [
+        ("update $ set note = 'new' where id = 2", [], [1, 2]),
+        ("alter table $ alter step type int8 using step + 1", [], [1]),
+        ("", ["--null=old"], [1]),
+    ],
+    ids=["update", "type", "option"],
+)
+def test_a_change_that_only_a_copy_sees_brings_its_row_back(
+    cluster: Cluster, server: Postgres, migration: str, flags: list[str], expected: list[int]
+) -> None:
+    pair = Pair(cluster, server)
+    pair.run("insert into $ select n, n, 5, 'old' from generate_series(1, 3) n")
+    with pair.follow() as follower:
+        pair.await_equal(follower)
+    erase(cluster, pair.name, 2)
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 3, "id": 3}]).ok()
+    pair.run(migration)
+    pair.run("vacuum full $")
+    with pair.follow(*flags) as follower:
+        assert [after(pair, follower, "vacuum full $") for _ in range(3)] == [expected] * 3
+
+
 @pytest.mark.xfail(strict=True, reason="a copy that reads its source otherwise cannot compare a row's values")
 def test_a_change_that_comes_with_a_migration_brings_its_row_back(cluster: Cluster, server: Postgres) -> None:
     pair = Pair(cluster, server)

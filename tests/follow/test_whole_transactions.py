@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from conftest import StartCluster
 from feeds import stored
-from harness import PATIENCE_S, Cluster
+from harness import PATIENCE_S, Cluster, eventually
 from pairs import PARTITIONED, PLAIN, TWO_ROWS, Pair, server, spare_node
 from relay import relay
 from servers import Postgres, rejects_in
@@ -143,11 +143,27 @@ def test_the_end_completes_a_half_stored_transaction(cluster: Cluster, server: P
     assert not pair.slots()
 
 
+def lose_the_log(pair: Pair, loss: str = "alter table $ drop note") -> None:
+    """And something else, so that no copy starts by itself."""
+    (slot,) = pair.slots()
+    eventually(lambda: not pair.server.run(f"select 1 from pg_replication_slots where active and slot_name = '{slot}'"))
+    pair.run(f"select pg_drop_replication_slot('{slot}'); {loss}")
+
+
+@pytest.mark.parametrize("loss", ["drop table $", "alter table $ drop note"])
+def test_the_end_completes_a_transaction_by_its_own_columns(cluster: Cluster, server: Postgres, loss: str) -> None:
+    pair = Pair(cluster, server)
+    cut_a_transaction(pair)
+    pair.run(loss)
+    cluster.cli("follow", pair.name, server.url, "--end")
+    assert count_of(pair) == 150_000
+
+
 @pytest.mark.parametrize("loss", ["drop table $", "alter table $ drop note"])
 def test_the_end_serves_no_half_that_it_cannot_complete(cluster: Cluster, server: Postgres, loss: str) -> None:
     pair = Pair(cluster, server)
     cut_a_transaction(pair)
-    pair.run(loss)
+    lose_the_log(pair, loss)
     refusal = cluster.cli("follow", pair.name, server.url, "--end", check=False)
     assert refusal.returncode == 1 and "a part of a transaction" in refusal.stderr
     assert cluster.request("GET", f"/v1/tables/{pair.name}/rows?key=1").json()["reason"] == "table_copying"
@@ -181,20 +197,34 @@ def test_the_end_completes_a_batch_that_some_partitions_lack(start_cluster: Star
 
 
 @pytest.mark.parametrize(
-    "loss",
+    ("loss", "stop"),
     [
-        "drop table $_old",
-        pytest.param(
-            "alter table $ drop note",
-            marks=pytest.mark.xfail(reason="the log is read by the source's present columns", strict=True),
-        ),
+        ("drop table $_old; insert into $ values (70, 70, 1)", "has been dropped"),
+        ("alter table $ drop note; insert into $ values (70, 70, 1)", "has been dropped"),
+        ("alter table $ rename id to n; alter table $ drop step; insert into $ values (70, 70)", "has been dropped"),
+        ("drop table $; create table $ (step int, id int primary key)", "has been dropped"),
+        ("drop table $", "has no table"),
     ],
+    ids=["partition", "column", "two columns", "table made again", "table"],
 )
-def test_a_follower_completes_a_batch_before_it_stops(start_cluster: StartCluster, server: Postgres, loss: str) -> None:
+def test_a_follower_completes_a_batch_before_it_stops(
+    start_cluster: StartCluster, server: Postgres, loss: str, stop: str
+) -> None:
     pair = Pair(start_cluster(nodes=4, replicas=1), server, definition=PARTITIONED)
     cut_a_batch(pair)
-    pair.run(f"{loss}; insert into $ values (70, 70, 1)")
+    pair.run(loss)
     for _ in range(2):
         with pair.follow() as follower:
-            assert "has been dropped" in follower.failure()
+            assert stop in follower.failure()
         assert count_of(pair) == 60
+    assert stored(pair.cluster, pair.name) == [(n, n, 1) for n in range(60)]
+
+
+@pytest.mark.xfail(strict=True, reason="only the log has the rest of a batch, and nothing says that one was cut")
+def test_no_cut_batch_is_served_after_its_log_is_lost(start_cluster: StartCluster, server: Postgres) -> None:
+    pair = Pair(start_cluster(nodes=4, replicas=1), server)
+    cut_a_batch(pair)
+    lose_the_log(pair)
+    pair.refusal()
+    counted = pair.cluster.request("POST", "/v1/query", {"sql": f"select count(*) n from {pair.name}"})
+    assert counted.status == 503 or counted.ok()["rows"][0]["n"] in (0, 60)

@@ -23,7 +23,11 @@ Result<PgWatch> PgWatch::open(const std::string& url, const PgTable& table, cons
 Result<> PgWatch::check_catalog() {
   PgLook now = TH_TRY(catalog_.look());
   if (now.server_start != mirror_->server_start) return server_restarted();
-  TH_TRY((only_completes() ? judge_columns : judge_look)(mirror_->catalog, now, *schema_));
+  if (only_completes() && !mirror_->past.is_left_out()) {
+    mirror_->past->put_into(now);
+  } else {
+    TH_TRY((only_completes() ? judge_columns : judge_look)(mirror_->catalog, now, *schema_));
+  }
   if (!only_completes())
     mirror_->catalog = PgCatalogHash::of(now, *schema_, PgColumns::match(*schema_, now, mirror_->catalog.numbers));
   last_ = std::move(now);

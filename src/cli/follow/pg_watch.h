@@ -12,8 +12,8 @@ namespace th::follow {
 // with its verdict, unless that is to go on. It then adds the new partitions to the mirror's hash. One thread.
 class PgWatch {
  public:
-  // An earlier look has passed all transactions up to the mirror's witness. To complete those, it is enough that the
-  // columns are still the same. Such a watch leaves the mirror's hash alone, so the verdict on the partitions stands.
+  // An earlier look has passed all transactions up to the mirror's witness. To complete those, it is enough to know
+  // the columns of that look. Such a watch leaves the mirror's hash alone, so the verdict stands.
   enum class Aim : std::uint8_t { follow, complete };
 
   // The arguments outlive it.

@@ -12,6 +12,8 @@
 namespace th::follow {
 namespace {
 
+constexpr std::size_t kRoomForKeyForms = 1_KiB;  // By which a note may grow while the log is read.
+
 Result<bool> is_whole(const Follower& follower) {
   if (!follower.has_mirror()) return true;
   const std::optional<PgMirror> mirror = TH_TRY(TH_TRY(PgNote::of(follower.state())).read_feed()).mirror;
@@ -69,7 +71,11 @@ class Postgres {
     feed_.id = feed_id_;
     if (!follower_.has_mirror()) feed_.mirror.reset();
     PgConnection connection = TH_TRY(PgConnection::open(options_.place));
-    const PgTable table = TH_TRY(PgTable::find(connection, options_.from_or_table(), table_));
+    Result<PgTable> found = PgTable::find(connection, options_.from_or_table(), table_);
+    // The log outlasts its table.
+    if (!found && found.error().reason == kUnfitSource && !follower_.owes_copy() && !TH_TRY(is_whole(follower_)))
+      found = PgTable{note_.table, options_.from_or_table()};
+    const PgTable table = TH_TRY(std::move(found));
     table_ = table.id;
     const auto server = TH_TRY(connection.run("IDENTIFY_SYSTEM")).at(0);
     const PgSession session{connection, TH_TRY(PgSlots::claim(follower_, connection, feed_.id)), table, server.at(0),
@@ -143,6 +149,7 @@ class Postgres {
   // completed first, if that can be done.
   Result<> stream(const PgSession& session, PgMirror& mirror) {
     TH_TRY(session.slots.drop_others(mirror.slot));
+    if (*mirror.options_hash != options_.hash_of_reading()) mirror.options_hash = {};
     const auto watch_to = [&](PgWatch::Aim aim) {
       return PgWatch::open(options_.place, session.table, follower_.table().schema(), mirror, aim);
     };
@@ -161,7 +168,11 @@ class Postgres {
     const Schema& schema = follower_.table().schema();
     PgEncoding encoding(options_.place, session.connection);
     const PgColumns columns = PgColumns::match(schema, watch.last(), mirror.catalog.numbers);
-    tell_of_namesakes(schema, watch.last(), columns);
+    if (!watch.only_completes()) {
+      tell_of_namesakes(schema, watch.last(), columns);
+      mirror.past.set(follower_.table().level(), PgPastColumns::of(columns));
+      if (session.note_of(feed_).size() > FeedState::kMostNoteBytes - kRoomForKeyForms) mirror.past = {};
+    }
     PgRows rows(schema, columns, reading_, encoding, mirror.keys);
     TH_TRY(start_replication(session.connection, mirror.slot, mirror.publication, position()));
     if (!watch.only_completes()) fmt::print(stderr, "Following {} from {}.\n", follower_.name(), spell_lsn(position()));
@@ -234,11 +245,34 @@ Result<> finish(Follower& follower, std::uint64_t feed) {
   });
 }
 
+// For a table that PostgreSQL no longer has. It fails only if another try may do better.
+Result<> complete_dropped(const Options& options, PgConnection& connection) {
+  const Result<> completed = [&]() -> Result<> {
+    Follower follower = TH_TRY(Follower::open(options, TH_TRY(find_source_to_end(options, connection))));
+    if (follower.is_closed() || TH_TRY(is_whole(follower))) return {};
+    const PgNote note = TH_TRY(PgNote::of(follower.state()));
+    const std::string slot = TH_TRY(connection.literal(TH_TRY(note.read_feed()).slot()));
+    // A wrong URL must not stop a follower that runs.
+    if (!TH_TRY(
+            connection.has_row("pg_replication_slots WHERE database = current_database() AND slot_name = {} AND NOT "
+                               "EXISTS (SELECT FROM pg_class WHERE oid = {})",
+                               slot, note.table)))
+      return {};
+    TH_TRY(follower.fence_predecessors());
+    follower.begin_finishing();
+    return complete_transactions(follower, TH_TRY(feed_id_of(follower)));
+  }();
+  return !completed && completed.error().retryable() ? completed : Result<>();
+}
+
 Result<> start(const Options& options) {
   std::optional connection = TH_TRY(PgConnection::open(options.place));
   if (options.end) return end_source(options, *connection);
   if (options.skip_lost) return fail(Code::bad_request, "usage", "--skip-lost is for Kafka; give --copy-again");
-  const PgSource source = TH_TRY(find_source(options, *connection));
+  Result<PgSource> found = find_source(options, *connection);
+  if (!found && found.error().reason == kUnfitSource && !options.copy_again)
+    TH_TRY(complete_dropped(options, *connection));
+  const PgSource source = TH_TRY(std::move(found));
   Follower follower = TH_TRY(Follower::open(options, source.name));
   const ReadOptions reading = TH_TRY(follower.choose_reading());
   TH_TRY(check_start(follower, *connection, source.table, reading));
