@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/metrics.h"
 #include "cluster/routing/ask_all.h"
+#include "cluster/routing/notes.h"
 
 namespace th::archive {
 namespace {
@@ -25,6 +26,7 @@ constexpr Duration kHoldInterval = 2s;     // Far less than the nodes wait for a
 constexpr std::uint64_t kLeastOfASlowRound = 256_KiB;  // More than refused requests move.
 constexpr Duration kLongestBase = 24h;
 constexpr Duration kLossShownFor = 24h;  // A new base may be whole before anyone has looked.
+constexpr const char* kOwedMarksPath = "cluster/stopped";
 constexpr const char* kAdviceOnALostPlace =
     "; bring the archive back there, or run `tallyhost archive stop --abandon` and start a new one";
 constexpr const char* kPaused =
@@ -32,6 +34,18 @@ constexpr const char* kPaused =
 
 // A new keeper learns how far the archive goes only from its head.
 bool is_lag_unknown(const ArchiveReport& report) { return !report.until_us; }
+
+// The places in which this node has yet to say that the archive was stopped.
+std::vector<std::string> owed_marks(Env& env) {
+  return cluster::read_note<std::vector<std::string>>(env.disk, kOwedMarksPath);
+}
+
+void note_owed_mark(Env& env, const std::string& place, bool is_owed) {
+  std::vector<std::string> places = owed_marks(env);
+  const bool was_owed = std::erase(places, place) > 0;
+  if (is_owed) places.push_back(place);
+  if (is_owed != was_owed) cluster::write_note(env.disk, kOwedMarksPath, places);
+}
 
 // Has a node label the place, or only look for the label.
 struct VisitArchive {
@@ -109,6 +123,8 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
   context.cluster.on_catalog(wake);
   wake();
   export_lag();
+  if (adoption_.is_in_doubt()) return;
+  for (const std::string& place : owed_marks(context.env)) leave_stop_mark(place, [](const Result<>& /*marked*/) {});
 }
 
 Archiver::~Archiver() = default;
@@ -158,9 +174,10 @@ void Archiver::start_over(Done<> done) {
 }
 
 void Archiver::stop(ChangeOrigin origin, Done<Unheard> done) {
-  auto mark = [this, place = adoption_.is_in_doubt() ? "" : context_.cluster.catalog()->archive,
-               done = std::move(done)](Result<Unheard> stopped) mutable {
-    if (!stopped || place.empty() || context_.cluster.catalog()->archive == place) return done(std::move(stopped));
+  const std::string place = adoption_.is_in_doubt() ? "" : context_.cluster.catalog()->archive;
+  if (!place.empty()) note_owed_mark(context_.env, place, true);
+  auto mark = [this, place, done = std::move(done)](Result<Unheard> stopped) mutable {
+    if (!stopped || place.empty()) return done(std::move(stopped));
     auto end = [stopped = std::move(stopped), done = std::move(done)](const Result<>& marked) mutable {
       if (!marked) log::warn("a standby cannot tell yet that the archive was stopped: {}", marked.error().detail);
       done(std::move(stopped));
@@ -170,19 +187,22 @@ void Archiver::stop(ChangeOrigin origin, Done<Unheard> done) {
   context_.cluster.change(SetArchive{}, std::move(mark), std::move(origin));
 }
 
-// An archive is often stopped because it is away. So this goes on trying, until the place is started again or is
-// another's.
+// An archive is often stopped because it is away. So this goes on trying, also after a restart, until the place is
+// started again or is another's.
 void Archiver::leave_stop_mark(const std::string& place, Done<> tried) {
+  if (context_.cluster.catalog()->archive == place) {
+    note_owed_mark(context_.env, place, false);
+    return tried({});
+  }
   const Result<Place> opened = open(place);
   if (!opened) return tried(std::unexpected(opened.error()));
   const auto work = [own = context_.cluster.catalog()->cluster, epoch = context_.bus.epochs().now()](
                         ObjectStore& store) { return mark_stopped(store, own, epoch); };
   opened->run(context_.env, work, [this, place, tried = std::move(tried)](const Result<>& marked) mutable {
     tried(marked);
-    if (marked || marked.error().code == Code::conflict) return;
-    context_.env.loop.start_timer(kMarkRetryPause, [this, place] {
-      if (context_.cluster.catalog()->archive != place) leave_stop_mark(place, [](const Result<>& /*marked*/) {});
-    });
+    if (marked || marked.error().code == Code::conflict) return note_owed_mark(context_.env, place, false);
+    context_.env.loop.start_timer(kMarkRetryPause,
+                                  [this, place] { leave_stop_mark(place, [](const Result<>& /*marked*/) {}); });
   });
 }
 

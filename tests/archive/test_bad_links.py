@@ -134,7 +134,6 @@ def test_an_archive_that_was_stopped_in_an_outage_says_so_when_it_is_back(start_
     assert "has stopped this archive" in both.standby.cli("promote", check=False).stderr
 
 
-@pytest.mark.xfail(reason="only the memory of one node owes the mark", raises=AssertionError, strict=True)
 def test_the_mark_of_a_stop_outlasts_a_restart(start_cluster, tmp_path):
     both = Sites(start_cluster, tmp_path)
     away = abandon_in_an_outage(both)
