@@ -99,6 +99,22 @@ void mark_each(std::span<const std::int64_t> cells, std::int64_t least, std::uin
   for (std::size_t at = 0; at < cells.size(); ++at) marks[at] |= cells[at] >= least ? 1 : 0;
 }
 
+std::int64_t highest_of_rest(std::span<const std::int64_t> cells, const std::uint8_t* marks) {
+  std::int64_t highest = 0;
+  for (std::size_t at = 0; at < cells.size(); ++at)
+    highest = std::max(highest, cells[at] & (std::int64_t{marks[at]} - 1));
+  return highest;
+}
+
+bool add_apart(std::span<const std::int64_t> values, std::int64_t* __restrict cells) {
+  std::int64_t both = 0;
+  for (std::size_t at = 0; at < values.size(); ++at) {
+    both |= values[at] & (cells[at] != 0 ? -1 : 0);
+    cells[at] |= values[at];
+  }
+  return both == 0;
+}
+
 bool move_marks(std::uint8_t* __restrict marks, std::uint8_t* __restrict all, std::size_t count) {
   std::uint8_t any = 0;
   for (std::size_t at = 0; at < count; ++at) {
@@ -124,6 +140,8 @@ HWY_EXPORT(round_down);
 HWY_EXPORT(add_rounded);
 HWY_EXPORT(find_first);
 HWY_EXPORT(mark_each);
+HWY_EXPORT(highest_of_rest);
+HWY_EXPORT(add_apart);
 HWY_EXPORT(move_marks);
 
 template <class Stored>
@@ -176,6 +194,16 @@ std::size_t first_at_least(std::span<const std::int64_t> cells, std::int64_t lea
 void mark_at_least(std::span<const std::int64_t> cells, std::int64_t least, std::span<std::uint8_t> marks) {
   TH_CHECK(marks.size() == cells.size());
   HWY_DYNAMIC_DISPATCH(mark_each)(cells, least, marks.data());
+}
+
+std::int64_t highest_unmarked(std::span<const std::int64_t> cells, std::span<const std::uint8_t> marks) {
+  TH_CHECK(marks.size() == cells.size());
+  return HWY_DYNAMIC_DISPATCH(highest_of_rest)(cells, marks.data());
+}
+
+bool add_disjoint(std::span<const std::int64_t> values, std::span<std::int64_t> cells) {
+  TH_CHECK(values.size() == cells.size());
+  return HWY_DYNAMIC_DISPATCH(add_apart)(values, cells.data());
 }
 
 bool move_new_marks(std::span<std::uint8_t> marks, std::span<std::uint8_t> all) {

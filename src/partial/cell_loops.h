@@ -15,6 +15,9 @@ namespace th {
 bool add_exactly(const abi::Ints& values, int sign, std::span<std::int64_t> cells);
 bool add_exactly(std::span<const std::int64_t> values, std::span<std::int64_t> cells);
 
+// False if some cell and its value are both other than zero.
+bool add_disjoint(std::span<const std::int64_t> values, std::span<std::int64_t> cells);
+
 // Each value has two bytes, and is shifted left by at most 47 bits.
 bool add_scaled(std::string_view bytes, std::uint32_t shift, int sign, std::span<std::int64_t> cells);
 
@@ -22,6 +25,8 @@ bool add_scaled(std::string_view bytes, std::uint32_t shift, int sign, std::span
 std::size_t first_at_least(std::span<const std::int64_t> cells, std::int64_t least);
 // A *mark* is a byte of 0 or 1, and there is one for each cell. This sets those of such cells, and leaves the others.
 void mark_at_least(std::span<const std::int64_t> cells, std::int64_t least, std::span<std::uint8_t> marks);
+// Of the cells without a mark, or zero if that is more.
+std::int64_t highest_unmarked(std::span<const std::int64_t> cells, std::span<const std::uint8_t> marks);
 // Adds the marks to all, and leaves only those that were not there. False if none is left.
 bool move_new_marks(std::span<std::uint8_t> marks, std::span<std::uint8_t> all);
 

@@ -250,6 +250,17 @@ void TopCells::clear() {
 
 void TopCells::write(Bytes& out, bool fine) const {
   TH_CHECK(!is_rounded_);
+  append_runs(out, fine);
+}
+
+Bytes TopCells::packed() const {
+  Bytes bytes;
+  bytes.reserve(cells_.size() * 2);
+  append_runs(bytes, /*fine=*/false);
+  return {bytes.data(), bytes.size()};
+}
+
+void TopCells::append_runs(Bytes& out, bool fine) const {
   for_each_run(*layout_, cells(), [&](std::span<const std::int64_t> run, bool are_buckets) {
     if (fine && are_buckets && append_scaled(run, out)) return true;
     if (fine || !are_buckets || extremes_of(run).lowest < 0) return append_run(run, out), true;

@@ -81,6 +81,9 @@ class TopCells {
   // Appends a record. A `fine` one is exact, and any other has its buckets in floating bytes. Not for cells that have
   // taken such a record: theirs are upper bounds, which cannot be subtracted again.
   void write(Bytes& out, bool fine) const;
+  // A record of any cells that is only ever added. Its buckets grow by up to a sixteenth, unless they are as another
+  // such record has left them.
+  Bytes packed() const;
 
   // See TopLayout::Top.
   std::span<const std::int64_t> cells() const { return cells_; }
@@ -94,6 +97,8 @@ class TopCells {
     std::size_t cell = 0;
     std::int64_t sum = 0;
   };
+
+  void append_runs(Bytes& out, bool fine) const;
 
   const TopLayout* layout_;
   std::vector<std::int64_t> cells_;

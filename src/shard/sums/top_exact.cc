@@ -2,31 +2,23 @@
 
 #include <absl/container/fixed_array.h>
 
+#include "partial/cell_loops.h"
+
 namespace th::sums {
 
 Result<ExactKeys> ExactKeys::of(const TopLayout::Top& top, std::span<const TopCells> groups, OpenedKeys& opened) {
   ExactKeys exact(top, opened);
   const std::size_t size = top.list.size();
-  exact.watched_.reserve(size * top.measures);
-  const auto sums_in = [&](const TopCells& group, std::uint32_t measure) {
-    return group.cells().subspan(top.cell_of(measure), size);
-  };
-  for (std::uint32_t measure = 0; measure < top.measures; ++measure)
-    exact.watched_.insert(exact.watched_.end(), sums_in(groups[0], measure).begin(), sums_in(groups[0], measure).end());
-  std::int64_t twice = 0;
-  absl::FixedArray<std::int64_t, 512> held(groups.size() > 1 ? size : 0);
-  for (const TopCells& group : groups.subspan(1)) {
-    for (std::uint32_t slot = 0; slot < size; ++slot) held[slot] = exact.has_sums(slot) ? -1 : 0;
+  exact.watched_.resize(size * top.measures);
+  for (const TopCells& group : groups)
+    rows::prefetch(group.cells().data() + top.first_cell, size * sizeof(std::int64_t));
+  for (const TopCells& group : groups) {
     for (std::uint32_t measure = 0; measure < top.measures; ++measure) {
-      const std::span<const std::int64_t> sums = sums_in(group, measure);
-      std::int64_t* const all = exact.watched_.data() + measure * size;
-      for (std::size_t slot = 0; slot < size; ++slot) {
-        twice |= held[slot] & sums[slot];
-        all[slot] |= sums[slot];
-      }
+      if (!add_disjoint(group.cells().subspan(top.cell_of(measure), size),
+                        std::span(exact.watched_).subspan(measure * size, size)))
+        return fail(Code::failed, "function_trapped", "a top has two sums for one key");
     }
   }
-  if (twice != 0) return fail(Code::failed, "function_trapped", "a top has two sums for one key");
   return exact;
 }
 

@@ -18,6 +18,7 @@ class ExactKeys {
   void choose(std::int64_t least, const OpenBuckets* within = nullptr);
   // Leaves the best of them. Returns the lowest score of those, or zero unless they are so many and it is positive.
   std::int64_t keep_best(std::uint32_t count);
+  std::size_t size() const { return chosen_.size(); }
   void write(TallyWriter& out, const abi::TallyHeader& header) const;
 
  private:

@@ -21,6 +21,10 @@ constexpr std::uint32_t kPartitionsForEachNaming = 64;
 constexpr std::uint64_t kMostKeptOpenedBytes = 512_KiB;
 // Opened keys are tidied when they have doubled, and grown by this many.
 constexpr std::size_t kFewKeys = 32;
+// Each may add a sixteenth to a bucket that has changed.
+constexpr int kMostPackings = 3;
+// So many such replies fit a host's share of the call, and no relay would cut one.
+constexpr std::uint64_t kSharesOfAShortReply = 64;
 
 std::span<const std::int64_t> buckets_of(const Top& top, const TopCells& cells) {
   return cells.cells().subspan(top.first_bucket(), top.list.buckets());
@@ -58,6 +62,7 @@ Result<> write_buckets(const Top& top, const TopCells& cells, std::uint32_t keep
 std::uint64_t TopSum::State::size_bytes() const {
   std::uint64_t total = 0;
   for (const TopCells& group : cells_) total += group.size_bytes();
+  for (const Bytes& group : packed_) total += sizeof(Bytes) + group.capacity();
   for (const Opened& opened : opened_) {
     total += sizeof opened + opened.keys.size_bytes();
     for (const OpenBuckets& open : opened.open) total += sizeof open + open.by_bucket.size();
@@ -69,17 +74,22 @@ TopSum::TopSum(const OrderRun::Setup& setup, const TopLayout& layout, bool pools
     : setup_(setup), layout_(layout), focus_(focus_of(setup.job.forecast)), state_(std::move(state)) {
   const std::size_t groups =
       !pools_shards && std::ranges::any_of(layout.tops(), &Top::is_local) ? setup.shards.size() : 1;
-  TH_CHECK(state_.cells_.empty() || state_.cells_.size() == groups);
+  const std::size_t kept_groups = state_.cells_.size() + state_.packed_.size();
+  TH_CHECK(kept_groups == 0 || kept_groups == groups);
+  for (const Bytes& group : state_.packed_) rows::prefetch(group.data(), group.size());
   state_.cells_.reserve(groups);
+  for (const Bytes& group : state_.packed_) TH_CHECK(state_.cells_.emplace_back(layout).add(group, 1));
   while (state_.cells_.size() < groups) state_.cells_.emplace_back(layout);
 }
 
 TopCells& TopSum::cells(std::size_t shard) {
   if (outcomes_.empty()) state_.opened_.clear();
+  state_.packed_.clear();
   return state_.cells_[group_of(shard)];
 }
 
 Result<> TopSum::add(const Emitted& emitted, int sign, std::size_t shard) {
+  state_.packed_.clear();
   TH_TRY(state_.cells_[group_of(shard)].add(emitted, sign));
   for (State::Opened& opened : state_.opened_) {
     if (const OpenBuckets* open = open_in(opened.open, group_of(shard))) TH_TRY(opened.keys.add(emitted, sign, *open));
@@ -89,11 +99,25 @@ Result<> TopSum::add(const Emitted& emitted, int sign, std::size_t shard) {
 
 TopSum::State TopSum::release() && {
   for (std::size_t number = 0; number < state_.opened_.size(); ++number) {
-    const bool is_whole = number >= outcomes_.size() || outcomes_[number].due.empty();
-    if (!is_whole || state_.opened_[number].keys.size_bytes() > kMostKeptOpenedBytes)
-      state_.opened_[number] = State::Opened(layout_.tops()[number]);
+    State::Opened& opened = state_.opened_[number];
+    const bool was_opened = number < outcomes_.size();
+    const bool is_whole = !was_opened || outcomes_[number].due.empty();
+    if (was_opened && is_whole && opened.keys.keys().size() > 2 * opened.tidied_keys + kFewKeys) tidy(number);
+    if (!is_whole || opened.keys.size_bytes() > kMostKeptOpenedBytes) opened = State::Opened(layout_.tops()[number]);
   }
+  pack();
   return std::move(state_);
+}
+
+void TopSum::pack() {
+  if (state_.packed_.empty()) {
+    if (state_.packings_ == kMostPackings) return;
+    TH_PROBE("sums.top_packed");
+    ++state_.packings_;
+    state_.packed_.reserve(state_.cells_.size());
+    for (const TopCells& group : state_.cells_) state_.packed_.push_back(group.packed());
+  }
+  state_.cells_ = std::vector<TopCells>();
 }
 
 std::span<const TopCells> TopSum::groups_of(const Top& top) const {
@@ -113,10 +137,11 @@ std::int64_t TopSum::own_bar(std::size_t number, ExactKeys& exact) {
 }
 
 // Closes the buckets that are far below the bar in all groups, since a key does not tell its group.
-void TopSum::tidy(std::size_t number, std::int64_t bar) {
+void TopSum::tidy(std::size_t number) {
   TH_PROBE("sums.opened_tidied");
   const Top& top = layout_.tops()[number];
   State::Opened& opened = state_.opened_[number];
+  const std::int64_t bar = opened.bar;
   OpenBuckets stays{0, {1}};
   if (bar > 0 && (is_all(opened.open[0]) || opened.open[0].bits == top.list.bucket_bits())) {
     stays = {top.list.bucket_bits(), std::vector<std::uint8_t>(top.list.buckets())};
@@ -130,16 +155,26 @@ void TopSum::tidy(std::size_t number, std::int64_t bar) {
   opened.tidied_keys = opened.keys.keys().size();
 }
 
-// For each group, or empty.
+Result<std::int64_t> TopSum::highest_closed(std::size_t number, std::size_t group) const {
+  const Top& top = layout_.tops()[number];
+  const TopCells& cells = groups_of(top)[group];
+  const OpenBuckets* const open = open_in(state_.opened_[number].open, group);
+  if (open != nullptr && is_all(*open)) return 0;
+  if (open == nullptr || open->bits != top.list.bucket_bits()) return cells.highest_bucket(number);
+  return highest_unmarked(buckets_of(top, cells), open->by_bucket);
+}
+
+// For each group, or empty. Where a closed bucket reaches the score, those that nearly do come with it, as they might
+// reach it in the next order.
 Result<std::vector<OpenBuckets>> TopSum::reaching(std::size_t number, std::int64_t score) const {
   const Top& top = layout_.tops()[number];
   const std::span<const TopCells> groups = groups_of(top);
   std::vector<OpenBuckets> all;
   for (std::size_t group = 0; group < groups.size(); ++group) {
-    if (TH_TRY(groups[group].highest_bucket(number)) < score) continue;
+    if (TH_TRY(highest_closed(number, group)) < score) continue;
     all.resize(groups.size(), {top.list.bucket_bits()});
     all[group].by_bucket.resize(top.list.buckets());
-    mark_at_least(buckets_of(top, groups[group]), score, all[group].by_bucket);
+    mark_at_least(buckets_of(top, groups[group]), score - score / 8, all[group].by_bucket);
   }
   return all;
 }
@@ -177,20 +212,15 @@ Result<TopSum::Outcome> TopSum::open(std::size_t number) {
   const disclosure::Opening* const asked = opening_of(focus_, top.tally);
   Outcome outcome{TH_TRY(ExactKeys::of(top, groups_of(top), opened.keys)), is_alone ? Reply::winners : Reply::sketch};
   const bool has_bar = is_alone || top.is_local;
-  std::int64_t bar = has_bar ? own_bar(number, outcome.exact) : 0;
+  const std::int64_t bar = has_bar ? own_bar(number, outcome.exact) : 0;
   const std::int64_t floor = is_alone ? bar : asked != nullptr && top.is_local ? asked->floor : INT64_MAX;
-  const bool wants_all = focus_.wants_tallies || floor <= 0;
-  if (opened.keys.keys().size() > 2 * opened.tidied_keys + kFewKeys) {
-    tidy(number, wants_all ? 0 : bar);
-    bar = has_bar ? own_bar(number, outcome.exact) : 0;  // The keys have other numbers now.
-  }
-  if (wants_all) {
+  if (focus_.wants_tallies || floor <= 0) {
     TH_PROBE("sums.top_opened_wholly");
     want(number, std::vector<OpenBuckets>(groups_of(top).size(), {0, {1}}), outcome);
     outcome.reply = has_bar ? Reply::winners : Reply::all_keys;
   } else if (has_bar) {
     outcome.least = std::max<std::int64_t>(bar, 1);
-    want(number, TH_TRY(reaching(number, floor)), outcome);
+    if (floor != INT64_MAX || is_alone) want(number, TH_TRY(reaching(number, floor)), outcome);
   } else if (asked != nullptr) {
     outcome.asked = {asked->bucket_bits, TH_TRY(open_buckets(*asked, asked->bucket_bits))};
     want(number, {outcome.asked}, outcome);
@@ -240,19 +270,6 @@ Result<> TopSum::add_opened(std::string_view extract, rows::Run steps, int sign,
   return check_size();
 }
 
-Result<std::int64_t> TopSum::highest_closed(std::size_t number) const {
-  const Top& top = layout_.tops()[number];
-  std::int64_t highest = 0;
-  for (std::size_t group = 0; const TopCells& cells : groups_of(top)) {
-    const OpenBuckets* const open = open_in(state_.opened_[number].open, group++);
-    if (open == nullptr) highest = std::max(highest, TH_TRY(cells.highest_bucket(number)));
-    const std::span<const std::int64_t> buckets = buckets_of(top, cells);
-    for (std::size_t at = 0; open != nullptr && !is_all(*open) && at < buckets.size(); ++at)
-      highest = std::max(highest, open->by_bucket[at] != 0 ? 0 : buckets[at]);
-  }
-  return highest;
-}
-
 bool TopSum::names_keys() const {
   return focus_.wants_keys || std::ranges::any_of(setup_.shards, [this](const OrderRun::Shard& shard) {
            return setup_.order.targets.partitions[shard.position].value % kPartitionsForEachNaming == 0;
@@ -283,10 +300,9 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
   if (outcome.reply != Reply::sketch) return {};
   TopSketch& sketch = sketches.emplace_back(top.tally);
   sketch.edition = top.list.edition();
-  if (top.is_local) {
-    sketch.ceiling = TH_TRY(highest_closed(number));
-    return {};
-  }
+  for (std::size_t group = 0; top.is_local && group < groups_of(top).size(); ++group)
+    sketch.ceiling = std::max(sketch.ceiling, TH_TRY(highest_closed(number, group)));
+  if (top.is_local) return {};
   sketch.sums = exact.watched_sums();
   TH_TRY(write_buckets(top, groups_of(top)[0], tally.header.keep, sketch));
   if (names_keys()) sketch.keys = top.list.encoded_keys();
@@ -295,6 +311,28 @@ Result<> TopSum::write(std::size_t number, abi::TallyView tally, TallyWriter& ou
   TallyWriter opened(1, {&sketch.opened});
   exact.write(opened, {.key_kind = tally.header.key_kind});
   return {};
+}
+
+// Nothing unless the reply has only the best few keys of tops. No later round can then need this host.
+std::optional<std::vector<disclosure::Rest>> TopSum::rests_if_all_is_told(std::size_t tallies,
+                                                                          std::size_t told_bytes) const {
+  const abi::Budget& budget = setup_.job.budget;
+  const std::uint32_t sources = std::max(setup_.order.sources, 1U);
+  if (tallies != outcomes_.size() || told_bytes > budget.call_bytes / kSharesOfAShortReply / sources / tallies)
+    return std::nullopt;
+  std::vector<disclosure::Rest> rests;
+  Footprint footprint{.bytes = told_bytes};
+  for (std::size_t number = 0; number < tallies; ++number) {
+    const Top& top = layout_.tops()[number];
+    const Outcome& outcome = outcomes_[number];
+    if (!top.is_local && outcome.reply == Reply::sketch) continue;
+    if (outcome.reply == Reply::all_keys || (!top.is_local && sources > 1)) return std::nullopt;
+    const std::size_t keys = outcome.exact.size();
+    footprint.keys += keys;
+    footprint.bytes += keys * (Footprint::kKeyBytes + top.measures * Footprint::kValueBytes);
+    if (!top.is_local && keys > 0) rests.push_back({.tally = top.tally, .bytes_per_key = told_bytes / keys + 1});
+  }
+  return footprint.check(budget) ? std::optional(std::move(rests)) : std::nullopt;
 }
 
 Result<Disclosure> TopSum::finish(Bytes partial) {
@@ -311,11 +349,18 @@ Result<Disclosure> TopSum::finish(Bytes partial) {
   }
   TH_ENSURE(number == layout_.tops().size(), "a function has all the tops that are watched for it");
 
-  Partial rest;
-  TH_TRY(rest.add(std::move(told), job.budget));
-  Disclosure disclosure = TH_TRY(std::move(rest).disclose(setup_.order.sources, job.budget, job.forecast));
-  if (sketches.empty()) return disclosure;
-  auto reply = TH_TRY(decode<disclosure::Reply>(disclosure.reply));
+  Disclosure disclosure;
+  disclosure::Reply reply;
+  if (auto rests = rests_if_all_is_told(tallies.size(), told.size())) {
+    TH_PROBE("sums.top_told_at_once");
+    reply = {told, *std::move(rests)};
+  } else {
+    Partial rest;
+    TH_TRY(rest.add(std::move(told), job.budget));
+    disclosure = TH_TRY(std::move(rest).disclose(setup_.order.sources, job.budget, job.forecast));
+    if (sketches.empty()) return disclosure;
+    reply = TH_TRY(decode<disclosure::Reply>(disclosure.reply));
+  }
   reply.sketches.set(disclosure::kSketchLevel, std::move(sketches));
   disclosure.reply = encode(reply);
   if (disclosure.reply.size() > job.budget.call_bytes / 2 / std::max(setup_.order.sources, 1U))

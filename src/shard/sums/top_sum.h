@@ -23,7 +23,8 @@ inline constexpr const char* kTooManyToOpen = "too_many_to_open";
 // A `shard` is a place in OrderRun::Setup::shards. After an error, the order has to run on all its rows.
 class TopSum {
  public:
-  // It points into the layout.
+  // It points into the layout. Most windows are asked for once or seldom change, so the cells rest in a sixth of their
+  // size until rows have been added to them a few times.
   class State {
    public:
     State() {}  // NOLINT(modernize-use-equals-default): a default argument below needs it.
@@ -42,8 +43,11 @@ class TopSum {
       std::int64_t bar = 0;           // The latest, as a guess of the next.
     };
 
-    std::vector<TopCells> cells_;  // A *group* for each shard if there is a local top, whose buckets are not added up.
-    std::vector<Opened> opened_;   // By top, or empty.
+    // A *group* for each shard if there is a local top, whose buckets are not added up. At rest, one of these is empty.
+    std::vector<TopCells> cells_;
+    std::vector<Bytes> packed_;
+    int packings_ = 0;
+    std::vector<Opened> opened_;  // By top, or empty.
   };
 
   // Whether it is a part of a composite order, which needs whole tallies and has no use for watched keys.
@@ -82,16 +86,18 @@ class TopSum {
   };
 
   std::span<const TopCells> groups_of(const TopLayout::Top& top) const;
+  void pack();
   std::int64_t own_bar(std::size_t number, ExactKeys& exact);
-  void tidy(std::size_t number, std::int64_t bar);
+  void tidy(std::size_t number);
+  Result<std::int64_t> highest_closed(std::size_t number, std::size_t group) const;
   Result<std::vector<OpenBuckets>> reaching(std::size_t number, std::int64_t score) const;
   void want(std::size_t number, std::vector<OpenBuckets> wanted, Outcome& outcome);
   Result<Outcome> open(std::size_t number);
   Result<> check_size() const;
-  Result<std::int64_t> highest_closed(std::size_t number) const;
   Result<> write(std::size_t number, abi::TallyView tally, TallyWriter& out,
                  std::vector<disclosure::TopSketch>& sketches);
   bool names_keys() const;
+  std::optional<std::vector<disclosure::Rest>> rests_if_all_is_told(std::size_t tallies, std::size_t told_bytes) const;
 
   const OrderRun::Setup& setup_;
   const TopLayout& layout_;

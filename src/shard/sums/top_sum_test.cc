@@ -127,7 +127,7 @@ TEST(TopSum, CallsThatStartFromTheLastGiveTheExactTop) {
       }
     }
   }
-  for (const char* probe : {"sums.top_was_open", "sums.top_opened_further", "sums.opened_tidied"})
+  for (const char* probe : {"sums.top_packed", "sums.top_was_open", "sums.top_opened_further", "sums.opened_tidied"})
     EXPECT_GT(probe_counts()[probe], 50U) << probe;
   EXPECT_GT(runs_with_a_guess[1], 50);
   EXPECT_GT(runs_with_a_guess[2], 5);
