@@ -197,6 +197,7 @@ class Weighing {
     if (opening_of(asked_, position) == nullptr || totals.reaching(near(bar)).buckets.empty()) return;
     const bool has_few_rows = static_cast<double>(context_.rows) <= kFewOpenedRows;
     Opening opening = has_few_rows ? Opening{.buckets = {0}} : totals.reaching(within_reach(bar));
+    if (!is_affordable(opening, sum)) opening = totals.reaching(near(bar));
     if (is_affordable(opening, sum)) guess_.openings.emplace_back(std::move(opening)).tally = position;
   }
 
