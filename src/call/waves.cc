@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kWatchInterval = 20ms;  // A fifth of the shortest silence that is acted on.
 constexpr Duration kReleaseWait = 250ms;   // Waves wait one to two of these, in which a host of 300 gets its next turn.
-constexpr std::size_t kFewHosts = 8;       // This many may well fail together, as in a rack.
+constexpr Duration kLackOfWitnessesLasts = 1min;
+constexpr std::size_t kFewHosts = 8;  // This many may well fail together, as in a rack.
 // A wave that stays out holds up the next for at most this many of the least gaps. Messages are then too few to matter.
 constexpr int kMostGaps = 16;
 // Among many hosts some are always in a bad moment. A call waits for those once, and must not do so before it leaves.
@@ -197,6 +198,13 @@ Witnesses::Opened Waves::add_direct_poll(std::int64_t reached) {
   return opened;
 }
 
+// Its followers may be cut off from this node, or from it alone. Every call would then wait for them in vain, where a
+// round takes a millisecond.
+bool Waves::has_witnesses(const Host& host, const Order& order) const {
+  return !order.legs.empty() || host.heard >= host.lacks_witnesses_until ||
+         std::ranges::all_of(order.targets.partitions, [this](PartitionId one) { return witnesses_.is_heard(one); });
+}
+
 void Waves::send(NodeId node, Host& host, const Polls& polls) {
   for (const AskId id : host.orders) asks_.prefetch(id);
   for (const AskId id : host.orders) {
@@ -207,7 +215,8 @@ void Waves::send(NodeId node, Host& host, const Polls& polls) {
     if (!ask) continue;
     Order& order = leaving_.emplace_back(ask->asker->order_of(ask->tag));
     order.id = id;
-    if (ask->asker->takes_witnesses()) ask->poll = order.legs.empty() ? polls.direct : polls.relayed;
+    if (ask->asker->takes_witnesses() && has_witnesses(host, order))
+      ask->poll = order.legs.empty() ? polls.direct : polls.relayed;
     if (ask->poll.id) order.witnessed = true;
   }
   host.orders.clear();
@@ -315,7 +324,10 @@ void Waves::on_witnessed(std::shared_ptr<Report> report, bool passed) {
   const Ask ask = *asks_.find(report->id);
   asks_.erase(report->id);
   if (report->kept && !(ask.asker && passed)) release({ask.host, report->kept});
-  if (!passed) *report = Report{.declined = std::move(report->declined)};
+  if (!passed) {
+    *report = Report{.declined = std::move(report->declined)};
+    hosts_[ask.host].lacks_witnesses_until = env_.loop.now() + kLackOfWitnessesLasts;
+  }
   if (ask.asker) ask.asker->on_report(ask.tag, std::move(report));
 }
 

@@ -91,10 +91,11 @@ class Waves {
     std::int64_t legs = 0;      // The most of any order in the outbox.
     std::size_t open_asks = 0;
     std::size_t unsent_asks = 0;
-    std::size_t awaited = 0;                    // Answers to the last wave, before the next may leave.
-    Instant heard;                              // Or when it came to owe a reply.
-    Instant mistrusted_until = Instant::min();  // For having been silent, or having a queue.
-    Wave outbox;                                // But for its orders.
+    std::size_t awaited = 0;                         // Answers to the last wave, before the next may leave.
+    Instant heard;                                   // Or when it came to owe a reply.
+    Instant mistrusted_until = Instant::min();       // For having been silent, or having a queue.
+    Instant lacks_witnesses_until = Instant::min();  // Since a report has failed for want of them.
+    Wave outbox;                                     // But for its orders.
     std::vector<PinId> unpins;
     Instant releases_since;
     bool crowded = false;
@@ -135,6 +136,7 @@ class Waves {
   void note_closed(AskId id, Host& host);
   Witnesses::Opened add_relayed_poll(std::int64_t reached);
   Witnesses::Opened add_direct_poll(std::int64_t reached);
+  bool has_witnesses(const Host& host, const Order& order) const;
   void send(NodeId node, Host& host, const Polls& polls);
   void send_wave();
   void await_a_wave(Host& host);

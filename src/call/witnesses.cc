@@ -12,6 +12,7 @@ namespace th {
 namespace {
 
 constexpr std::size_t kMostWords = 12;
+constexpr std::uint64_t kRecentPolls = 3;  // With the one that is just leaving.
 
 }  // namespace
 
@@ -42,6 +43,11 @@ void Witnesses::take(const Testimony& testimony) {
     count(slot);
     if (slot.latest.term != before.term || slot.latest.confirmed != before.confirmed) make_due(slot);
   }
+}
+
+bool Witnesses::is_heard(PartitionId partition) const {
+  return partition.value < slots_.size() &&
+         slots_[partition.value].latest.confirmed.value + kRecentPolls > last_poll_.value;
 }
 
 void Witnesses::make_due(Slot& slot) {

@@ -32,6 +32,8 @@ class Witnesses {
   Opened open_poll() { return {last_poll_ = last_poll_.next(), env_.loop.now()}; }
   void take(const Testimony& testimony);
   void hold(std::shared_ptr<Report> report, Opened poll, Instant now);
+  // Whether this partition has had a majority in one of the last few polls, so that its next report is likely to pass.
+  bool is_heard(PartitionId partition) const;
   // Releases the reports that are decided, and those whose witnesses are overdue.
   void review();
 

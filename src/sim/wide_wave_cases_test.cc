@@ -55,6 +55,27 @@ TEST_P(WideWaves, WitnessesExposeADeposedLeader) {
   EXPECT_GT(probe_counts()["witnesses.failed"], failed);
 }
 
+TEST_P(WideWaves, WitnessesThatAreNotHeardDelayOnlyTheFirstCalls) {
+  const auto placement = bed.node(kGateway)->cluster().catalog()->placement;
+  std::set<NodeId> followers(placement[kGroup.value].begin(), placement[kGroup.value].end());
+  followers.erase(bed.leader(kGroup));
+  for (PartitionId each; each.value < kShape.partitions; each = each.next()) {
+    const GroupId group = group_of(each);
+    const auto is_heard = [&](NodeId node) { return !followers.contains(node); };
+    if (!is_heard(bed.leader(group))) move_leader(group, *std::ranges::find_if(placement[group.value], is_heard));
+  }
+  write();
+  drop("mute", [&](const Packet& it) { return is<Replies>(it) && followers.contains(it.from); });
+  const std::uint64_t failed_before = probe_counts()["witnesses.failed"];
+  keep_calling(1s);
+  const std::uint64_t failed = probe_counts()["witnesses.failed"];
+  EXPECT_GT(failed, failed_before);
+  keep_calling(500ms);
+  expect_all_answered();
+  EXPECT_EQ(probe_counts()["witnesses.failed"], failed);
+  lift("mute");
+}
+
 TEST_P(WideWaves, ASmallWriteTravelsWithCallsAndOutlastsThem) {
   write(kGateway);
   keep_calling(200ms);

@@ -104,7 +104,12 @@ void Reclaimer::stumble() {
 void Reclaimer::tick(bool willing) {
   const Instant now = context_.env.loop.now();
   willing_ = willing;
-  if (is_cut_off()) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after);
+  if (is_cut_off()) {
+    next_at_ = std::max(next_at_, now + context_.env.limits.steady_after);
+    roll_call_.restart();
+  } else {
+    roll_call_.tick();
+  }
   asked_.clear();
   if (!willing) next_at_ = std::max(next_at_, now + context_.env.limits.steady_after / 5);
   reclaim_if_due();
@@ -156,7 +161,7 @@ bool Reclaimer::is_copying_results() const {
 void Reclaimer::reclaim_if_due() {
   warm();
   const Instant now = context_.env.loop.now();
-  const bool is_due = willing_ && now >= next_at_ && !warmer_.busy() && !preparing_;
+  const bool is_due = willing_ && now >= next_at_ && roll_call_.is_complete() && !warmer_.busy() && !preparing_;
   if (!is_due && !(willing_ && newly_started())) return;
   std::vector<GroupStatus> wanted;
   bool lacks_a_partition = false;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/placement/roll_call.h"
 #include "cluster/placement/warmer.h"
 
 namespace th::cluster {
@@ -44,6 +45,7 @@ class Reclaimer {
 
   Context context_;
   Warmer& warmer_;
+  RollCall roll_call_{context_};
   Preparer preparer_;
   std::vector<PartitionId> prepared_;
   bool preparing_ = false;
