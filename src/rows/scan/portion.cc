@@ -91,8 +91,10 @@ Result<> fetch_all(std::span<Portion* const> portions, std::span<const std::uint
   hints.prefetch();
   absl::InlinedVector<Portion*, 16> uncached;
   for (Portion* portion : portions) {
-    if (portion->apart != nullptr) continue;
-    if (portion->memory != nullptr) {
+    if (portion->apart != nullptr) {
+      for (const std::uint32_t position : positions)
+        portion->apart[position].values.prefetch(portion->rows.first(kStripRows));
+    } else if (portion->memory != nullptr) {
       for (const std::uint32_t position : positions)
         portion->memory->column(position).values.prefetch(portion->rows.first(kStripRows));
     } else if (portion->whole) {

@@ -81,6 +81,36 @@ Sheet::Shared Sheet::of_moment(const timeline::Moment& moment, Range orders, std
   return make(shape, open_next, columns, shape->order.value_or(0), most_rows);
 }
 
+Sheet::Shared Sheet::of_version(const rows::TableVersion& version, Range orders, std::span<const std::uint32_t> columns,
+                                std::uint32_t most_rows) {
+  const rows::Layout& layout = *version.layout;
+  std::vector<rows::Portion> portions;
+  rows::Misses misses;
+  std::uint64_t sure_rows = 0;
+  for (std::size_t end = layout.segments.size(); (end = layout.end_of_overlapping(end, orders)) > 0;) {
+    const rows::Segment& segment = layout.segments[--end];
+    const Result<rows::Located> at = rows::BlockReader(*segment.block, rows::Caching::on, &misses).locate(orders);
+    if (!at || (sure_rows += at->inner.size()) > most_rows) return nullptr;
+    portions.push_back({.block = segment.block.get(), .rows = at->outer, .window = orders, .dead = segment.dead.get()});
+  }
+  if (version.memory_order.overlaps(orders)) {
+    portions.push_back({.memory = version.memory.get(),
+                        .rows = {0, version.memory_rows},
+                        .window = orders,
+                        .dead = version.memory_dead.get()});
+  }
+  std::vector<rows::Portion*> all;
+  for (rows::Portion& portion : portions) all.push_back(&portion);
+  if (layout.shape->columns() <= columns.back() || !rows::fetch_all(all, columns, misses) || !misses.empty())
+    return nullptr;
+  std::span due(portions);
+  const auto open_next = [&](rows::RowSelector& selector) {
+    selector.open(due);
+    return !std::exchange(due, {}).empty();
+  };
+  return make(layout.shape, open_next, columns, layout.shape->order.value_or(0), most_rows);
+}
+
 Sheet::Shared Sheet::of_stretches(const ShapePtr& shape, std::span<const rows::Stretch> stretches,
                                   std::span<const std::uint32_t> columns, std::uint32_t axis) {
   const auto open_next = [&](rows::RowSelector& selector) {

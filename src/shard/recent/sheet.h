@@ -19,6 +19,9 @@ class Sheet {
   // By order. Null also if there are more rows.
   static Shared of_moment(const timeline::Moment& moment, rows::Range orders, std::span<const std::uint32_t> columns,
                           double most_rows);
+  // The same for one version, without waiting for the disk: null also if it would have to.
+  static Shared of_version(const rows::TableVersion& version, rows::Range orders,
+                           std::span<const std::uint32_t> columns, std::uint32_t most_rows);
   // Null also if the axis has too many strings to give them shared codes.
   static Shared of_stretches(const ShapePtr& shape, std::span<const rows::Stretch> stretches,
                              std::span<const std::uint32_t> columns, std::uint32_t axis);

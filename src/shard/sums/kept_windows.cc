@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/limits.h"
 #include "base/metrics.h"
+#include "shard/sums/trail.h"
 
 namespace th::sums {
 namespace {
@@ -12,6 +13,7 @@ constexpr std::uint64_t kOneIn = 16;
 constexpr std::uint64_t kLeastCapacityBytes = 1_KiB;
 // Those that go first are those whose lives end first.
 constexpr Duration kLife = 3min;
+constexpr Duration kLikelyLife = 8min;  // Another family has had the same ends, as with a calendar's days.
 constexpr Duration kProvenLife = 10min;
 constexpr Duration kTendEvery = 30s;
 // On either side. A day, a week and a month may start together, and so may those of several zones.
@@ -107,15 +109,20 @@ std::unique_ptr<KeptWindow> KeptWindows::take(const Place& place, rows::Range wi
   return std::move(slot.kept);
 }
 
+bool KeptWindows::was_seen(rows::Range window) {
+  const std::uint64_t hash = rows::mix_key(rows::mix_key(0, window.min), window.max);
+  return std::exchange(seen_[hash % seen_.size()], hash >> 32) == hash >> 32;
+}
+
 void KeptWindows::put(const Place& place, std::unique_ptr<KeptWindow> kept) {
   const bool slides = kept->slides;
-  std::pair<Ends, Slot> entry{
-      Ends{kept->window.min, kept->window.max},
-      Slot{kept->reach, env_.loop.now() + (kept->is_proven ? kProvenLife : kLife), kept->size_bytes()}};
-  entry.second.kept = std::move(kept);
+  const Instant now = env_.loop.now();
+  std::pair<Ends, Slot> entry{Ends{kept->window.min, kept->window.max}, Slot{kept->reach, now, kept->size_bytes()}};
   const std::lock_guard lock(mutex_);
   // Otherwise a few large ones would push out all others.
   if (entry.second.size_bytes > capacity_bytes() / 32) return;
+  entry.second.wanted_until += kept->is_proven ? kProvenLife : was_seen(kept->window) ? kLikelyLife : kLife;
+  entry.second.kept = std::move(kept);
   windows_bytes_ += entry.second.size_bytes;
   auto& [sliding, resting] = windows_[{place.family, place.name}];
   if (slides) sliding.emplace_back(entry.first, std::exchange(entry.second, Slot()));

@@ -4,15 +4,17 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/memory_account.h"
+#include "rows/version/table_version.h"
 #include "shard/sums/cells.h"
 #include "shard/sums/top_sum.h"
-#include "shard/sums/trail.h"
 
 namespace prometheus {
 class Gauge;
 }
 
 namespace th::sums {
+
+class Trail;
 
 // What the live rows of one window of one family come to, in one version of each of some partitions.
 struct KeptWindow {
@@ -82,6 +84,7 @@ class KeptWindows {
   std::uint64_t capacity_bytes() const;
   void tend();
   // These need the lock.
+  bool was_seen(rows::Range window);
   static Slot take_nearest(Windows& windows, Ends ends);
   void shrink_to(std::uint64_t size_bytes);
   void drop_unwanted_by(Instant instant);
@@ -93,6 +96,7 @@ class KeptWindows {
   mutable std::mutex mutex_;                                                       // Guards the rest.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Windows> windows_;  // By family and name.
   absl::flat_hash_map<const rows::Journal*, Followed> trails_;
+  std::array<std::uint32_t, 8192> seen_{};  // Hashes of the ends of windows, whatever their families.
   std::uint64_t last_trail_ = 0;
   std::uint64_t windows_bytes_ = 0;
   std::uint64_t confined_bytes_ = UINT64_MAX;

@@ -6,6 +6,7 @@
 #include "rows/block/block_cache.h"
 #include "shard/sums/maker.h"
 #include "shard/sums/scout.h"
+#include "shard/sums/trail.h"
 #include "shard/timeline/timelines.h"
 
 namespace th::sums {
@@ -123,8 +124,13 @@ Result<Reading::Cost> Reading::plan() {
   return cost;
 }
 
+void Reading::add_stretch(std::size_t shard, rows::Stretch stretch, Role role) {
+  if (stretch.run.size() == 0) return;
+  edges_.count_into(tallied_[shard].counter_of(role));
+  edges_.add(tag_of(shard, role), stretches_.emplace_back(std::move(stretch)));
+}
+
 Result<> Reading::add_live_rows(std::size_t shard, rows::Range orders, Role role) {
-  if (orders.empty()) return {};
   const rows::Layout& layout = *tables_[shard]->layout;
   for (std::size_t end = layout.segments.size(); (end = layout.end_of_overlapping(end, orders)) > 0;) {
     const rows::Segment& segment = layout.segments[--end];
@@ -143,16 +149,24 @@ Result<bool> Reading::list_moves(const KeptWindow& from, const KeptWindows::Plac
   for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
     const rows::TableVersion& table = *tables_[shard];
     TH_TRY(edges_.enter(table));
-    auto patch = place.trails[shard]->patch(from.marks[shard].position, table, from.window, columns, charged_until_);
+    Trail& trail = *place.trails[shard];
+    const Trail::Request request{table, columns, charged_until_};
+    std::optional<Trail::Patch> patch = trail.patch(request, from.window, from.marks[shard].position);
     if (!patch) return false;
-    const auto& [added, removed] = patches_.emplace_back(*std::move(patch));
-    for (const auto& [stretches, role] : {std::pair(&added, Role::counted), {&removed, Role::subtracted}}) {
-      edges_.count_into(tallied_[shard].counter_of(role));
-      for (const rows::Stretch& stretch : *stretches) edges_.add(tag_of(shard, role), stretch);
+    for (rows::Stretch& stretch : patch->added) add_stretch(shard, std::move(stretch), Role::counted);
+    for (rows::Stretch& stretch : patch->removed) add_stretch(shard, std::move(stretch), Role::subtracted);
+    for (const auto& [ranges, role] :
+         {std::pair(without(window_, from.window), Role::live), {without(from.window, window_), Role::subtracted}}) {
+      for (const rows::Range orders : ranges) {
+        if (orders.empty()) continue;
+        const std::uint64_t margin = from.slides && orders.spread() < from.reach / 4 ? from.reach / 2 : 0;
+        std::optional<rows::Stretch> copied =
+            orders.overlaps(table.layout->orders)
+                ? trail.rows_of(request, orders, margin, 4 * most_moved_rows(env_.limits))
+                : std::nullopt;
+        copied ? add_stretch(shard, *std::move(copied), role) : TH_TRY(add_live_rows(shard, orders, role));
+      }
     }
-    for (const rows::Range orders : without(window_, from.window)) TH_TRY(add_live_rows(shard, orders, Role::live));
-    for (const rows::Range orders : without(from.window, window_))
-      TH_TRY(add_live_rows(shard, orders, Role::subtracted));
   }
   return true;
 }

@@ -67,6 +67,7 @@ class Reading final : RowSource, EmitSink {
   Result<> read_plans(std::size_t first_shard, std::size_t shards);
   Result<> add_edges(std::size_t shard, const WindowPlan& plan);
   void add_edge(std::size_t shard, const WindowPlan::Edge& edge);
+  void add_stretch(std::size_t shard, rows::Stretch stretch, Role role);
   Result<> add_live_rows(std::size_t shard, rows::Range orders, Role role);
   Result<bool> list_moves(const KeptWindow& from, const KeptWindows::Place& place);
   Result<> start_from(KeptWindow& kept);
@@ -112,9 +113,9 @@ class Reading final : RowSource, EmitSink {
   SumCells removed_;  // Beside large sums, the records of dead rows.
   SeenPeaks peaks_;
   PeakCells settled_peaks_;
-  absl::InlinedVector<Trail::Patch, 4> patches_;  // The edges point into them.
-  std::uint64_t reach_ = 0;                       // See KeptWindow.
-  bool is_unchanged_ = false;                     // It has moved, and no row with it.
+  absl::InlinedVector<rows::Stretch, 16> stretches_;  // The edges point into them.
+  std::uint64_t reach_ = 0;                           // See KeptWindow.
+  bool is_unchanged_ = false;                         // It has moved, and no row with it.
 };
 
 }  // namespace th::sums

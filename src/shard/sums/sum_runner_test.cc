@@ -283,6 +283,7 @@ TEST(SumRunner, MovedWindowsAgreeWithAScanThroughEveryChange) {
     for (int round = 0; round < 60; ++round) {
       if (round % 10 == 0) host.keep();
       const std::int64_t length = host.random().pick(lengths);
+      host.world().run_for(host.random().one_of<Duration>({0ms, 300ms}));
       host.copy_blocks();
       change_a_little(host, host.clock() - length);
       earlier.push_front(host.versions());
@@ -299,6 +300,8 @@ TEST(SumRunner, MovedWindowsAgreeWithAScanThroughEveryChange) {
   EXPECT_GT(moved, orders / 3);
   EXPECT_GT(moved, 300);
   EXPECT_GT(probe_counter("sums.moved_window_lost_a_peak"), lost_peaks + 10);
+  EXPECT_GT(probe_counter("sums.copy_read"), 300U);
+  EXPECT_GT(probe_counter("sums.copy_outdated"), 20U);
 }
 
 TEST(SumRunner, AKeptWindowReadsOnlyTheRowsThatDifferAndKeepsToItsMemory) {
