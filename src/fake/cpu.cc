@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/disk_waits.h"
 #include "base/memory_account.h"
 
 namespace th::fake {
@@ -11,8 +12,13 @@ namespace {
 
 constexpr std::size_t kStackBytes = 512_KiB;  // Guests have stacks of their own.
 
-// All simulated threads share one real one, so each sets its holder of memory aside while others run.
 const std::shared_ptr<MemoryAccount::Holder> kNoHolder;
+
+// All simulated threads share one real one, so each sets its own state aside while others run.
+struct SetAside {
+  MemoryAccount::Scope holder{kNoHolder};
+  DiskWaitListener listeners{nullptr};
+};
 
 }  // namespace
 
@@ -47,7 +53,7 @@ void Cpu::enter() {
 
 void Cpu::resume(Thread& thread) {
   current = &thread;
-  const MemoryAccount::Scope aside(kNoHolder);
+  const SetAside aside;
   swapcontext(&thread.caller, &thread.context);
   current = nullptr;
 }
@@ -55,7 +61,7 @@ void Cpu::resume(Thread& thread) {
 void Cpu::spend(Duration time) {
   if (current == nullptr) return;
   current->owed_us = static_cast<double>(time.count());
-  const MemoryAccount::Scope aside(kNoHolder);
+  const SetAside aside;
   swapcontext(&current->context, &current->caller);
 }
 

@@ -10,8 +10,8 @@
 #include <atomic>
 #include <thread>
 
+#include "base/disk_waits.h"
 #include "env/disk_faults.h"
-#include "os/disk/disk_waits.h"
 #include "os/disk/first_reads.h"
 
 namespace th {
@@ -43,9 +43,9 @@ class PosixFile final : public File {
   }
 
   Result<> read(std::uint64_t offset, std::span<char> out) const override {
-    if (before_disk_wait != nullptr) {
+    if (DiskWaitListener::any()) {
       if (copy_cached(offset, out)) return {};
-      (*before_disk_wait)();
+      if (tells_cached_) DiskWaitListener::tell_all();
     }
     const auto timed = reads_->begin_read();
     while (!out.empty()) {

@@ -8,9 +8,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/disk_waits.h"
 #include "base/log.h"
-
-#include "os/disk/disk_waits.h"
 #include "os/loop/allocator.h"
 
 namespace th {
@@ -154,8 +153,8 @@ void WorkerPool::start_thread() {
 void WorkerPool::work(Bed& bed) {
   set_up_thread(name_.c_str(), niceness_);
   if (lowered_priority) EventLoop::post_patiently(std::max(kNap, patience_.length), progressed_at_);
-  Task call_another = [this] { update(1, [](State&) {}, Hiring::overdue); };
-  if (patience_.is_serial) before_disk_wait = &call_another;
+  std::optional<DiskWaitListener> calls_another;
+  if (patience_.is_serial) calls_another.emplace([this] { update(1, [](State&) {}, Hiring::overdue); });
   for (bool woken = true; !stopping_;) {
     bool claimed = false;
     update(3, [&](State& state) {
@@ -205,7 +204,8 @@ ThreadPools::ThreadPools(EventLoop& loop, unsigned cores) : cores_(cores) {
   add(Pool::apply, "apply", 2, 0, {kApplyPatience});
   add(Pool::storage, "storage", 2, 5);
   add(Pool::request, "request", 2, 7, {kRequestPatience});
-  add(Pool::scan, "scan", 2, 10, {cores == 1 ? kLoneCorePatience : 0us, /*is_serial=*/cores == 1});
+  // A lone core has four more for scans that wait for the disk.
+  add(Pool::scan, "scan", cores == 1 ? 6 : 2, 10, {cores == 1 ? kLoneCorePatience : 0us, /*is_serial=*/cores == 1});
   // The two schedulers take the width and one more each, two are for copies of results, one for key files and one for
   // the scrub.
   add(Pool::spare, "spare", cores + 6, 15);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include "os/disk/disk_waits.h"
+#include "base/disk_waits.h"
 #include "os/loop/test_support.h"
 
 namespace th {
@@ -71,7 +71,7 @@ TEST(SerialPool, AWorkerCallsForAnotherOnlyOnceItWaitsForTheDisk) {
     pool.post([&] { second_ran = true; });
     EXPECT_EQ(pool.tasks(), 2);
     EXPECT_FALSE(second_ran);
-    (*before_disk_wait)();
+    DiskWaitListener::tell_all();
     helped.set_value(test::eventually([&] { return second_ran.load(); }));
   });
   EXPECT_TRUE(helped.get_future().get());

@@ -5,11 +5,13 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/disk_waits.h"
 
 namespace th {
 namespace {
 
-constexpr unsigned kSpareWorkers = 2;  // As many as os/loop/threads.cc adds to a pool.
+constexpr unsigned kSpareWorkers = 2;        // As many as os/loop/threads.cc adds to a pool.
+constexpr unsigned kMostWaitingWorkers = 4;  // It adds these too, on a lone core.
 // After this many stopped tasks in a row, only one in as many still tries its place. Second starts then cost an eighth.
 constexpr unsigned kUsuallyLong = 8;
 constexpr std::size_t kRememberedQueues = 64;  // Each choice looks at all of them, so idle ones beyond this go.
@@ -96,14 +98,17 @@ bool Scheduler::has_room(const Queue& queue, Instant now) const {
   // One more for a flow that has none, so that it does not wait for the loops of another.
   if (!dear_) return running_.size() < width_ + (queue.running == 0 ? 1 : 0);
   unsigned running_long = 0;
+  unsigned own = 0;
   unsigned own_short = 0;
   for (const Running& one : running_) {
+    if (one.has_waited) continue;
     const bool is_long = one.is_long || one.queue->has_long_tasks() || now - one.since > kLongTask;
     running_long += is_long ? 1 : 0;
+    own += one.queue == &queue ? 1 : 0;
     own_short += !is_long && one.queue == &queue ? 1 : 0;
   }
   if (queue.next_is_long()) return running_long < width_;
-  return (running_.size() - running_long < width_ || own_short == 0) && queue.running <= width_;
+  return (running_.size() - waited_ - running_long < width_ || own_short == 0) && own <= width_;
 }
 
 Scheduler::Queue* Scheduler::next_queue(Instant now) {
@@ -122,7 +127,8 @@ Scheduler::Queue* Scheduler::next_queue(Instant now) {
 
 // Whether to wake a worker. It wakes the next in turn, if tasks are left by then.
 bool Scheduler::hire(Instant now) {
-  if (workers_ > running_.size() || workers_ >= width_ + kSpareWorkers || next_queue(now) == nullptr) return false;
+  if (workers_ > running_.size() || workers_ >= width_ + kSpareWorkers + waited_ || next_queue(now) == nullptr)
+    return false;
   ++workers_;
   return true;
 }
@@ -160,7 +166,20 @@ std::int64_t Scheduler::busy_weight_of(PrincipalId principal) const {
   return weight;
 }
 
+void Scheduler::on_disk_wait(Running& running) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (running.has_waited || waited_ == kMostWaitingWorkers) return;
+    running.has_waited = true;
+    ++waited_;
+  }
+  check_waiting();
+}
+
 void Scheduler::work() {
+  std::list<Running>::iterator running;
+  std::optional<DiskWaitListener> listener;
+  if (pool_ == Pool::scan) listener.emplace([&] { on_disk_wait(*running); });
   std::unique_lock lock(mutex_);
   for (Instant now = env_.loop.now(); Queue* const queue = next_queue(now);) {
     if (queue->tasks.front().slack != 0us) make_batch(*queue);
@@ -170,7 +189,7 @@ void Scheduler::work() {
     queue->served += queued.expected;
     --queued_;
     ++queue->running;
-    const auto running = running_.insert(running_.end(), {queue, now, queued.is_long});
+    running = running_.insert(running_.end(), {queue, now, queued.is_long});
     // The next task must not wait for this one, which may run long.
     const bool relay = hire(now);
     lock.unlock();
@@ -187,6 +206,7 @@ void Scheduler::work() {
     queue->long_in_a_row = took > kLongTask ? queue->long_in_a_row + 1 : 0;
     if (took <= kLongTask) queue->stopped = 0;
     --queue->running;
+    waited_ -= running->has_waited ? 1 : 0;
     running_.erase(running);
   }
   --workers_;

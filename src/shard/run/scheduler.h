@@ -24,7 +24,8 @@ namespace th {
 //
 // As many tasks run as the pool is wide, since more would only share the caches. The pool's spare threads serve queues
 // that have no short task running. Long tasks are counted apart, so a route that is stuck in endless loops slows the
-// others by its share of the cores and no more.
+// others by its share of the cores and no more. A few tasks that have had to wait for the disk are not counted at all,
+// so a slow disk holds up only the calls that read it.
 //
 // Dear tasks are shared in the same way by a second scheduler, on threads of a lower priority. So they take neither the
 // thread nor much of the core from a cheap call, even of their own route.
@@ -98,6 +99,7 @@ class Scheduler {
     const Queue* queue;
     Instant since;
     bool is_long;
+    bool has_waited = false;  // For the disk.
   };
 
   Scheduler(Env& env, Pool pool, unsigned width, std::unique_ptr<Scheduler> dear);
@@ -106,6 +108,7 @@ class Scheduler {
   void count_busy(Instant now);
   bool hire(Instant now);
   void work();
+  void on_disk_wait(Running& running);
   bool has_room(const Queue& queue, Instant now) const;
   Queue* next_queue(Instant now);
   void make_batch(Queue& queue);
@@ -121,6 +124,7 @@ class Scheduler {
   Duration served_floor_{};  // Where a queue that was idle starts, so that it cannot save up time.
   std::size_t queued_ = 0;
   unsigned workers_ = 0;
+  unsigned waited_ = 0;       // Of the running tasks.
   std::size_t of_calls_ = 0;  // Tasks, queued or running.
   Duration busy_{};
   Duration busy_with_calls_{};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/disk_waits.h"
 #include "fake/cpu.h"
 #include "fake/world.h"
 
@@ -121,6 +122,25 @@ TEST_F(SchedulerTest, ADearTaskDoesNotHoldUpTheCheapOnesOfItsFlow) {
   scheduler_.check_waiting();
   world_.run_for(5ms);
   EXPECT_EQ(ended_, "a");
+}
+
+TEST_F(SchedulerTest, AFewTasksThatWaitForTheDiskHoldUpNoneOfTheirFlow) {
+  int waiting = 0;
+  const auto submit_reader = [&] {
+    scheduler_.submit(flow_, {}, back, [&] {
+      ++waiting;
+      DiskWaitListener::tell_all();
+      fake::Cpu::spend(15ms);
+    });
+  };
+  for (int count = 0; count < 4; ++count) submit_reader();
+  for (const char mark : {'a', 'b'}) submit(flow_, back, mark, 100us);
+  for (int count = 0; count < 4; ++count) submit_reader();
+  world_.run_for(10ms);
+  EXPECT_EQ(ended_, "ab");
+  EXPECT_EQ(waiting, 5);
+  world_.run_for(1s);
+  EXPECT_EQ(waiting, 8);
 }
 
 TEST_F(SchedulerTest, AFlowOfEndlessTasksLeavesAThreadToOthers) {
