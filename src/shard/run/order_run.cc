@@ -3,9 +3,11 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/disk_waits.h"
 #include "base/ensure.h"
 #include "base/limits.h"
 #include "base/memory_account.h"
+#include "rows/scan/read_ahead.h"
 #include "rows/scan/row_selector.h"
 #include "sandbox/meter.h"
 #include "shard/run/stage_run.h"
@@ -242,8 +244,18 @@ class OrderRun::Slice final : RowSource {
     return true;
   }
 
+  void read_ahead() {
+    rows::ReadAhead ahead;
+    for (const Shard& shard : std::span(setup_.shards).subspan(shard_)) {
+      for (const ScanSpec& input : setup_.job.inputs) {
+        if (const rows::TableVersion* const table = shard.version->find(input.table)) ahead.ask(input, *table);
+      }
+    }
+  }
+
   Result<std::uint32_t> next_chunk(std::uint32_t input, std::span<std::byte> buffer) override {
     if (fresh_instance_ || claimed_ahead_ || !open_) return 0;
+    if (met_the_disk_ && !setup_.order.targets.keys && !run_.has_read_ahead_.exchange(true)) read_ahead();
     return feed_.next_chunk(input, buffer, [this] { return join_next(); });
   }
 
@@ -268,6 +280,8 @@ class OrderRun::Slice final : RowSource {
   bool fresh_instance_ = false;  // The instance has yet to take the claimed shard.
   bool claimed_ahead_ = false;   // The claimed shard is for the function's next partition.
   bool asked_for_help_ = false;
+  bool met_the_disk_ = false;
+  DiskWaitListener listener_{[this] { met_the_disk_ = true; }};
 };
 
 OrderRun::OrderRun(Env& env, Scheduler& scheduler, Setup&& setup, Fn<void(Outcome)> done)

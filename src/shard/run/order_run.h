@@ -103,6 +103,7 @@ class OrderRun : public std::enable_shared_from_this<OrderRun> {
   std::atomic<std::size_t> next_shard_ = 0;
   std::atomic<std::size_t> shards_run_ = 0;
   std::atomic<unsigned> slices_ = 0;  // Queued or running. The last to end finishes the order.
+  std::atomic<bool> has_read_ahead_ = false;
   std::vector<CoveredDetail> details_;
 
   std::mutex mutex_;  // Guards the rest.
