@@ -10,8 +10,12 @@
 namespace th::sums {
 namespace {
 
-// Each parking is twice as long. After the last, the order waits for the disk among the dear ones.
+// Each parking is twice as long, up to the second. After the last, the order waits for the disk among the dear ones.
+// Those have few threads, so a parking that a slow disk outlasts does not count until the order has waited for the
+// third.
 constexpr Duration kFirstParking = 500us;
+constexpr Duration kLongestParking = 16ms;
+constexpr Duration kPatienceWithTheDisk = 400ms;
 constexpr int kMostParkings = 3;
 // Each try that meets damage has one file less to meet it in.
 constexpr int kMostTries = 16;
@@ -105,6 +109,7 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
   rows::Misses& misses = pending.misses;
   if (pending.parkings > kMostParkings) misses.be_patient();
   if (!misses.empty()) misses.try_again();
+  const bool counts = misses.empty() || pending.parked > std::min(kPatienceWithTheDisk, pending.setup.deadline - began);
   Result<Verdict> verdict = Served::failed;
   for (int tries = 0; tries < kMostTries && misses.empty(); ++tries) {
     verdict = read(pending);
@@ -115,6 +120,7 @@ SumRunner::Verdict SumRunner::attempt(Pending& pending) {
   }
   pending.tried_at = env_.loop.now();
   pending.worked += pending.tried_at - began;
+  if (!misses.empty() && counts) ++pending.parkings;
   if (!misses.empty()) return Again::after_the_disk;
   if (verdict) return *std::move(verdict);
   if (verdict.error().reason == kTooManyToOpen) return Served::too_costly;
@@ -288,10 +294,10 @@ void SumRunner::conclude(std::unique_ptr<Pending> pending, Verdict verdict) {
   if (std::get<Again>(verdict) == Again::after_the_making) return scan_or_wait(std::move(pending));
   TH_PROBE("sums.order_parked");
   parkings_.Increment();
-  if (pending->parkings == 0 && !pending->setup.dear && pending->setup.turn().due)
+  if (!pending->first_parked && !pending->setup.dear && pending->setup.turn().due)
     parked_.push_back(pending->first_parked = std::make_shared<const Instant>(pending->tried_at));
   // A busy worker's verdicts reach the loop late, and then the pause needs no wake-up of its own.
-  const Instant due = pending->tried_at + kFirstParking * (1 << pending->parkings++);
+  const Instant due = pending->tried_at + std::min(kFirstParking + pending->parked, kLongestParking);
   submit_after(std::max(due - env_.loop.now(), 0us), std::move(pending));
 }
 
