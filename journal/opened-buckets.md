@@ -19,7 +19,7 @@ Times are µs of the scan thread for one call of the `history` mix on `share`, f
 
 | Change | Gain |
 |---|---|
-| A kept window keeps the exact sums of its opened keys, and moves them with its rows. Only a bucket that newly reaches the bar needs the window again, and those within an eighth of it come along. The bar counts the opened keys too | GAIN |
+| A kept window keeps the exact sums of its opened keys, and moves them with its rows. Only a bucket that newly reaches the bar needs the window again, and those within an eighth of it come along. The bar counts the opened keys too | At 4,000 calls/s, with it switched off and on: all that follows the adding up took 25.6 and 28.6 against 8.0 and 10.1, and reads of the page cache 23 and 31 against 15 and 17. The whole host took 179 and 199 against 160 and 185 |
 | The coordinator keeps a *guess* of the buckets to open, for the same question over nearly the same window. Under 65,536 rows it opens all, since any new row may then lift a bucket. A local top's guess is a floor, so each host finds its own | 1,407 of 7,885 calls ran twice before. After it, 34 of the first 2,048 did, and 2 of the next 4,003. That was class G at 200 calls/s, three times the peak's rate of such calls. Guesses start anew every four minutes there, so by calculation about 0.5% remain at the peak |
 | Any number of buckets may be opened if they have about 65,536 rows at most | Shown only by a test with 100 hosts |
 | A kept top rests as a record of floating bytes, until rows have changed it three times. Four partitions' accounts take about 7 KB in place of 38. Opened keys far below the bar are dropped | The fresh readings of 5 s fell from 1,353 to 1,214, in one pair. A model of the store gave 93% of class H kept, from 84% |
@@ -34,7 +34,7 @@ Packing rounds a changed bucket up by a sixteenth at most. Without the bound of 
 
 A moved top reads a few dozen rows, 9 KB of cells for merchants and 5 KB for accounts. That is 3 µs from a cold core, and choosing and writing its keys now takes about 10.
 
-A top of a window that nobody has asked for makes 31 reads of 1 to 9 KB in four partitions: at each cut a strip of times, a record, and two or three columns. At 3 to 4 µs each, that is about 110 µs before any row is decoded, of about 450.
+A top of a window that nobody has asked for makes 31 reads of 1 to 9 KB in four partitions: at each cut a strip of times, a record, and two or three columns. At 3 to 4 µs each, that is about 110 µs before any row is decoded, of about 450 on this busy machine.
 The profile of the rest is flat, with nothing over a tenth. Fewer reads need another layout of blocks.
 
 ## What failed, and what was not built
@@ -45,6 +45,8 @@ The profile of the rest is flat, with nothing over a tenth. Fewer reads need ano
 | A partition without watched keys bounds a local top by the steps around its window, and reads no row | On 300 hosts that spares about two thirds of a fresh top of accounts. But the count of matching rows would be wrong, and a sum of zero does not show that a watched key has no rows |
 | Hosts tell their outliers unasked | An outlier that wins needs its exact sum from every host, which only a second run or a guess gives |
 | Smaller sketches, and a quicker merge | 300 sketches take a coordinator 0.5 ms, or 0.2 cores of the whole cluster at the peak, and a host 2 µs to send. Neither bounds a call |
+| Reading a short window's rows in place of two records, which also spares their rounding | With 6,000 more rows allowed, class I took 376 µs against 335 |
+| Doing without placed rows, now that windows are kept | 58.6 against 59.9, which is noise. They stay for a host whose partitions have just changed, which has no kept window. That was not timed |
 | One pass for both looks at a short fresh window | By calculation 1 µs of the mix, and only for a lone host |
 
 **A wrong guess:** we expected the records to be a top's cost, and meant to narrow them. Adding them was 4% of the profile, and the second look 14%.

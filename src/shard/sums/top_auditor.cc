@@ -135,7 +135,10 @@ bool TopAuditor::consider(const Menu& menu, const SumsKey& key, std::span<const 
   }
   // A node that has just begun to decide may have just started, and its hosts too.
   const bool rests = now < deciding_since_ + unit && !schedules_.at({key.function}).is_being_made(now);
-  if (rests && (list == own || list == common)) return false;
+  if (rests && (list == own || list == common)) {
+    schedule.note_sums_made();
+    return false;
+  }
   std::optional<TopAudit::Scope> scope = schedule.take_due(longest_ranks(items), list, now);
   if (!scope) return false;
 

@@ -16,13 +16,14 @@ std::optional<TopAudit::Scope> AuditSchedule::take_due(const std::vector<abi::Ra
   const bool is_whole = list == List::none || is_outdated || now >= next_whole_ || ranks != ranks_;
   if (now < next_attempt_ || (!is_whole && (list == List::common || now < next_recent_))) return std::nullopt;
   const bool has_longer_ranks = !ranks_.empty() && ranks != ranks_;
+  const bool is_new_filter = ranks_.empty() && !are_sums_made_;
   next_attempt_ = now + kLeastGap * (1 << std::min(failures_++, kMostDoublings));
   return TopAudit::Scope{.job = {.ranks = ranks},
                          .is_borrowed = list == List::common,
                          .is_recent = !is_whole,
                          .is_outdated = is_outdated,
                          // Calls scan, or hosts make sums that they may have to make again.
-                         .is_urgent = list == List::none || (list == List::common ? ranks_.empty() : has_longer_ranks)};
+                         .is_urgent = list == List::none || (list == List::common ? is_new_filter : has_longer_ranks)};
 }
 
 void AuditSchedule::on_verdict(const TopAudit& audit, bool has_changed, Instant now) {

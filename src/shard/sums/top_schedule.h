@@ -18,6 +18,8 @@ class AuditSchedule {
   std::optional<TopAudit::Scope> take_due(const std::vector<abi::Rank>& ranks, List list, Instant now);
   // After the last one that was due has come to a verdict. Otherwise it is due again, ever more rarely.
   void on_verdict(const TopAudit& audit, bool has_changed, Instant now);
+  // Hosts will have made their sums before its first audit, so a quick verdict spares them nothing.
+  void note_sums_made() { are_sums_made_ = true; }
 
   bool has_failed() const { return failures_ > 1; }
   // Whether most hosts may not yet have made their sums for the newest edition.
@@ -30,6 +32,7 @@ class AuditSchedule {
   std::vector<abi::Rank> ranks_;  // Of the last audit of all rows.
   Instant changed_at_;
   bool has_changed_ = false;
+  bool are_sums_made_ = false;
   int failures_ = 0;  // In a row, with the audit under way.
   Instant next_attempt_;
   Instant next_recent_;

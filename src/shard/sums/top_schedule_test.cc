@@ -25,6 +25,8 @@ class Transcript {
     return lines;
   }
 
+  AuditSchedule& schedule() { return schedule_; }
+
  private:
   AuditSchedule schedule_{10s, Instant()};
   int second_ = 0;
@@ -39,6 +41,12 @@ TEST(AuditSchedule, FollowsTheLatestRowsAndHeedsAPurgeAndALongerTop) {
 
 TEST(AuditSchedule, AuditsAllRowsEverMoreRarely) {
   EXPECT_EQ(Transcript().run(1500, common), "0a! 80a 240a 560a 960a 1360a ");
+}
+
+TEST(AuditSchedule, AFilterWhoseSumsAreMadeWaitsForSpareTime) {
+  Transcript audits;
+  audits.schedule().note_sums_made();
+  EXPECT_EQ(audits.run(100, common), "0a 80a ");
 }
 
 TEST(AuditSchedule, BacksOffWhileAuditsFail) {
