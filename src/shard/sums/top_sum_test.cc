@@ -294,6 +294,25 @@ TEST(TopCells, RoundedBucketsStayUpperBoundsInHalfTheBytes) {
   }
 }
 
+TEST(TopCells, TheHighestBucketFollowsEachChange) {
+  std::mt19937_64 random(1);
+  const TopFunction function;
+  const auto layout = function.watching({{7, 0}}, 3);
+  TopCells cells(*layout);
+  Sums rows;
+  for (int step = 0; step < 2000; ++step) {
+    const bool adds = rows.empty() || random() % 2 == 0;
+    if (adds) rows.emplace_back(random() % 30, static_cast<std::int64_t>(random() % 100) - 10);
+    if (!adds) std::swap(rows.back(), rows[random() % rows.size()]);
+    const auto add = [&](const Emitted& emitted) { return cells.add(emitted, adds ? 1 : -1); };
+    ASSERT_TRUE(function.emit(std::span(rows).last(1), add));
+    if (!adds) rows.pop_back();
+    if (random() % 3 == 0) continue;
+    ASSERT_EQ(cells.highest_bucket(0), std::ranges::max(cells.cells().subspan(layout->tops()[0].first_bucket())))
+        << step;
+  }
+}
+
 TEST(TopSlots, ALexiconRemembersThoseOfEachListAsItGrows) {
   const TopFunction function{.keys = TopFunction::Keys::texts};
   const std::array layouts{function.watching({{7, 0}, {8, 0}}, 4), function.watching({{8, 0}, {900, 0}}, 6)};
