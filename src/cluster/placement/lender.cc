@@ -36,11 +36,13 @@ constexpr double kLeastWeight = 0.25;        // Its writes and fences cost somet
 
 }  // namespace
 
-Lender::Lender(Context context, LoadMeter& meter, Reclaimer& reclaimer, Fn<bool(GroupId)> could_lead)
+Lender::Lender(Context context, LoadMeter& meter, Reclaimer& reclaimer, Fn<bool(GroupId)> could_lead,
+               Fn<bool()> was_warm)
     : context_(context),
       meter_(meter),
       reclaimer_(reclaimer),
       could_lead_(std::move(could_lead)),
+      was_warm_(std::move(was_warm)),
       looked_at_(context.env.loop.now()),
       times_(meter.times()),
       loans_(context.env.metrics.counter("lent_leaders_total", "Leaderships handed over because calls waited here.")),
@@ -65,7 +67,7 @@ void Lender::on_leader_change(GroupId group, LeaderHint hint) {
     return;
   }
   // What a host has lost for its stops must not come back while they last, either.
-  if (led_.erase(group) > 0 && may_lend() && strain_.stopped() > kOftenStopped) note_loan(group);
+  if (led_.erase(group) > 0 && may_lend() && strain_.was_stopped_again()) note_loan(group);
 }
 
 bool Lender::may_lend() const {
@@ -99,6 +101,8 @@ void Lender::look(Instant due) {
     if ((now >= next_loan_at_ && !is_settling) || strain_.is_often_stopped()) seek_borrowers();
   } else if (now >= next_offer_at_ && !reclaimer_.lent().empty()) {
     offer_to_take_back();
+  } else if (now >= next_offer_at_ && was_warm_()) {
+    relieve_stand_ins();
   }
 }
 
@@ -165,10 +169,10 @@ Room Lender::room_for(const std::vector<GroupId>& groups) {
   // A slow disk looks well once it is spared, and so does a host that leads nothing. Any other knows its pace.
   const bool is_resting =
       (lent_for_the_disk_ || led_.empty()) && !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
-  Room room{.wait_us = std::max(strain_.wait(), strain_.lasting_wait()).count(),
+  Room room{.wait_us = strain_.wait_to_expect().count(),
             .busy = strain_.busy_with(led_weight()),
             .for_one_more = strain_.busy_with(1),
-            .places = is_resting ? 0 : most_led - std::ssize(led_),
+            .places = is_resting || !reclaimer_.has_its_links() ? 0 : most_led - std::ssize(led_),
             .has_calls = strain_.calls() > 0};
   for (const GroupId group : groups) {
     const std::optional<GroupStatus> status = context_.replicas.status(group);
@@ -282,6 +286,24 @@ void Lender::take_back(const std::map<NodeId, Room>& borrowers) {
     recalled_at_ = now;
     weight += weight_of(group);
   }
+}
+
+// A node that was cut off or paused takes its leaders back once it has the sums that calls have asked for meanwhile.
+// That wait is of no use while a stand-in lacks them too, and is too full to make them.
+void Lender::relieve_stand_ins() {
+  std::map<NodeId, AskRoom> questions;
+  for (const GroupId group : reclaimer_.held_up()) {
+    const NodeId leader = context_.replicas.hint(group).leader;
+    if (leader && kind_of(group) == GroupKind::partition) questions[leader].groups.push_back(group);
+  }
+  if (questions.empty()) return;
+  next_offer_at_ = context_.env.loop.now() + kBetweenOffers;
+  ask(questions, [this](const std::map<NodeId, Room>& stand_ins) {
+    for (const Room& room : stand_ins | std::views::values) {
+      if (Duration(room.wait_us) <= tolerated_wait()) continue;
+      for (const GroupId group : room.unfit) reclaimer_.reclaim_unprepared(group);
+    }
+  });
 }
 
 }  // namespace th::cluster

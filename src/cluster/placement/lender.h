@@ -14,8 +14,9 @@ namespace th::cluster {
 // this, and no promise depends on it. journal/lending.md has the figures. Loop thread only.
 class Lender {
  public:
-  // `could_lead` says whether this node would serve the partition at about the usual cost.
-  Lender(Context context, LoadMeter& meter, Reclaimer& reclaimer, Fn<bool(GroupId)> could_lead);
+  // `could_lead` says whether this node would serve the partition at about the usual cost, and `was_warm` whether it
+  // has done so for all of them since they came.
+  Lender(Context context, LoadMeter& meter, Reclaimer& reclaimer, Fn<bool(GroupId)> could_lead, Fn<bool()> was_warm);
 
  private:
   void on_leader_change(GroupId group, LeaderHint hint);
@@ -34,11 +35,13 @@ class Lender {
   void note_loan(GroupId group);
   void offer_to_take_back();
   void take_back(const std::map<NodeId, Room>& borrowers);
+  void relieve_stand_ins();
 
   Context context_;
   LoadMeter& meter_;
   Reclaimer& reclaimer_;
   Fn<bool(GroupId)> could_lead_;
+  Fn<bool()> was_warm_;
   Strain strain_;
   std::map<GroupId, Instant> led_;       // Partitions, and since when.
   std::map<NodeId, std::size_t> homes_;  // How many partitions the catalog gives to each.

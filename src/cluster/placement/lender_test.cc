@@ -11,6 +11,7 @@ class Lending : public testing::Test {
   static constexpr GroupId kHot = group_of(PartitionId(0));
 
   void start(std::uint32_t partitions = 4 * kNodes) {
+    partitions_ = partitions;
     bed.zones = 3;
     for (std::uint32_t id = 1; id <= kNodes; ++id) bed.host(id).pace.cores = 1;
     ASSERT_TRUE(bed.start(kNodes, partitions));
@@ -34,10 +35,11 @@ class Lending : public testing::Test {
   std::uint64_t hand_overs_in(Duration time) {
     const auto terms = [this] {
       std::uint64_t sum = 0;
-      for (PartitionId id; id.value < bed.catalog().partitions; id = id.next()) {
+      for (PartitionId id; id.value < partitions_; id = id.next()) {
         Term latest;
-        for (const std::uint32_t node : bed.running())
-          latest = std::max(latest, bed.replicas(node).hint(group_of(id)).term);
+        for (std::uint32_t node = 1; node <= kNodes; ++node) {
+          if (bed.host(node).up()) latest = std::max(latest, bed.replicas(node).hint(group_of(id)).term);
+        }
         sum += latest.value;
       }
       return sum;
@@ -57,6 +59,15 @@ class Lending : public testing::Test {
     bed.host(kSlow).pause();
     bed.world.run_for(time);
     bed.host(kSlow).resume();
+  }
+
+  // From now on it is stopped for a third of the time.
+  void starve(std::uint32_t id) {
+    bed.host(id).pause();
+    bed.world.after(bed.world.random().between(1ms, 200ms), [this, id] {
+      bed.host(id).resume();
+      bed.world.after(bed.world.random().between(1ms, 400ms), [this, id] { starve(id); });
+    });
   }
 
   std::uint32_t await_borrower() {
@@ -103,7 +114,7 @@ class Lending : public testing::Test {
   static constexpr Duration kLongestQueue = 250ms;  // Admission sees to that.
 
   void work() {
-    const double each = usual_busy * kNodes / bed.catalog().partitions;
+    const double each = usual_busy * kNodes / partitions_;
     for (const std::uint32_t id : bed.running()) {
       Host& host = hosts[id];
       for (const GroupId group : bed.replicas(id).groups()) {
@@ -119,6 +130,8 @@ class Lending : public testing::Test {
     }
     bed.world.after(kStep, [this] { work(); });
   }
+
+  std::uint32_t partitions_ = 0;
 };
 
 TEST_F(Lending, ASlowHostKeepsWhatItCanBearAndGetsTheRestBackOnceItIsWell) {
@@ -291,6 +304,47 @@ TEST_F(Lending, ColdFollowersGetNothing) {
   EXPECT_EQ(hand_overs_in(10s), 0);
   is_warm = true;
   EXPECT_GT(hand_overs_in(1s), 0);
+}
+
+TEST_F(Lending, AHostThatWasAwayWaitsForItsSumsOnlyWhileItsStandInsHaveThemOrHaveRoom) {
+  std::set<std::uint32_t> cold;
+  start();
+  for (std::uint32_t id = 1; id <= kNodes; ++id) {
+    bed.cluster(id).on_warmth([&cold, id](PartitionId) { return !cold.contains(id); });
+    bed.cluster(id).on_coming_partitions([&cold, id](auto coming) { return !coming.empty() && cold.contains(id); });
+  }
+  bed.world.run_for(1s);
+  cold = {kSlow};
+  bed.world.net().isolate(NodeId(kSlow));
+  bed.world.run_for(3s);
+  bed.world.net().heal();
+  usual_busy = 1;
+  bed.world.run_for(10s);
+  EXPECT_EQ(partitions_led_by(kSlow), 0);
+
+  usual_busy = 0.3;
+  bed.world.run_for(5s);
+  for (std::uint32_t id = 1; id <= kNodes; ++id) cold.insert(id);
+  bed.world.run_for(5s);
+  EXPECT_EQ(partitions_led_by(kSlow), 0);
+
+  usual_busy = 1;
+  bed.world.run_for(4s);
+  EXPECT_EQ(partitions_led_by(kSlow), 4);
+}
+
+TEST_F(Lending, LittleMovesWhileAllHostsAreStarved) {
+  start();
+  for (std::uint32_t id = 1; id <= kNodes; ++id) starve(id);
+  bed.world.run_for(10s);
+  EXPECT_LE(hand_overs_in(50s), 2 * kNodes);
+}
+
+TEST_F(Lending, OnePauseIsNoLoan) {
+  start();
+  stop_slow_host(3s);
+  bed.world.run_for(7s);
+  EXPECT_EQ(partitions_led_by(kSlow), 4);
 }
 
 TEST_F(Lending, ALimitTurnsItOff) {

@@ -157,11 +157,24 @@ bool Reclaimer::is_copying_results() const {
   return false;
 }
 
+bool Reclaimer::is_steady() const {
+  return willing_ && context_.env.loop.now() >= next_at_ && has_its_links() && !warmer_.busy();
+}
+
+std::set<GroupId> Reclaimer::held_up() const { return preparing_ && is_steady() ? away_ : std::set<GroupId>(); }
+
+void Reclaimer::reclaim_unprepared(GroupId group) {
+  const std::optional<GroupStatus> status = context_.replicas.status(group);
+  if (!is_steady() || !away_.contains(group) || !status || !status->caught_up || status->has_backlog) return;
+  reclaimed_in_[group] = status->hint.term;
+  context_.bus.send(status->hint.leader, Reclaim{.groups = {group}});
+}
+
 // Some caches of a host belong to the exact set of partitions that it leads, so those come together if they can.
 void Reclaimer::reclaim_if_due() {
   warm();
   const Instant now = context_.env.loop.now();
-  const bool is_due = willing_ && now >= next_at_ && roll_call_.is_complete() && !warmer_.busy() && !preparing_;
+  const bool is_due = is_steady() && !preparing_;
   if (!is_due && !(willing_ && newly_started())) return;
   std::vector<GroupStatus> wanted;
   bool lacks_a_partition = false;

@@ -24,6 +24,7 @@ class Reclaimer {
   // was first asked. The next node of a rolling restart would otherwise leave its own to the same stand-ins. It stays
   // true.
   bool is_back();
+  bool has_its_links() const { return roll_call_.is_complete(); }
   void tick(bool willing);
   // The placement is about to give these nodes these groups. Returns whether this one is still warming up for that.
   bool prepare(const std::map<NodeId, std::vector<GroupId>>& to_lead);
@@ -33,6 +34,10 @@ class Reclaimer {
   void recall(GroupId group);
   const std::set<GroupId>& lent() const { return lent_; }
 
+  // The groups that it would ask for now, but for the preparer.
+  std::set<GroupId> held_up() const;
+  void reclaim_unprepared(GroupId group);
+
  private:
   void on_leader_change(GroupId group, LeaderHint hint);
   void hand_over(NodeId to, const Reclaim& reclaim);
@@ -40,6 +45,7 @@ class Reclaimer {
   bool newly_started() const;
   bool is_cut_off() const;
   bool is_copying_results() const;
+  bool is_steady() const;
   void warm();
   void reclaim_if_due();
 

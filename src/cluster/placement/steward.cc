@@ -89,7 +89,9 @@ Steward::Steward(Context context, Refresher& refresher, LoadMeter& meter, bool w
       warmer_(context),
       heat_keeper_(context, warmer_),
       reclaimer_(context, warmer_, was_stopped),
-      lender_(context, meter, reclaimer_, [this](GroupId group) { return willing_ && is_warm(group); }),
+      lender_(
+          context, meter, reclaimer_, [this](GroupId group) { return willing_ && is_warm(group); },
+          [this] { return !cold_; }),
       worked_(meter.worked()),
       timer_(context.env.loop) {
   for (const Member disk : read_note<std::vector<Member>>(context.env.disk, kDoubtedPath)) doubted_.insert(disk);

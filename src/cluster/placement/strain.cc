@@ -12,6 +12,7 @@ constexpr Duration kUsualLateness = 2ms;
 constexpr int kLongQueue = 2;
 constexpr std::size_t kWindowsInASecond = 5;
 constexpr double kLongStopped = 0.25;  // Of a window.
+constexpr double kStarved = 0.15;      // Of all that are kept.
 // So a partition that is too much for any host is passed on seldom.
 constexpr Duration kPaceIsRemembered = 30s;
 
@@ -62,10 +63,9 @@ bool Strain::exceeds(Duration wait) const {
   return grows || is_often_stopped() || std::ranges::all_of(windows_ | std::views::take(kWindowsInASecond), is_long);
 }
 
-bool Strain::is_often_stopped() const {
+std::size_t Strain::stopped_windows() const {
   const auto is_stopped = [](const Window& one) { return one.stopped > kLongStopped * one.span; };
-  return windows_.size() >= kRecentWindows &&
-         std::ranges::all_of(windows_ | std::views::take(kRecentWindows), is_stopped);
+  return std::ranges::count_if(windows_ | std::views::take(kRecentWindows), is_stopped);
 }
 
 bool Strain::waits_for_the_disk() const {
@@ -76,6 +76,12 @@ bool Strain::waits_for_the_disk() const {
 Duration Strain::lasting_disk_wait() const {
   const Window kept = last(kKeptWindows);
   return kept.parked / std::max<std::int64_t>(kept.looks, 1);
+}
+
+Duration Strain::wait_to_expect() const {
+  const Window kept = last(kKeptWindows);
+  if (kept.stopped <= kStarved * kept.span) return std::max(wait(), kept.wait());
+  return std::ranges::max(windows_, {}, &Window::wait).wait();
 }
 
 double Strain::excess() const {

@@ -36,7 +36,9 @@ class Strain {
   // About the part of its work that the host should be rid of, if it is any. A queue grows by what cannot be done, and
   // stops hold up a single partition as much as many.
   double excess() const;
-  bool is_often_stopped() const;
+  bool is_often_stopped() const { return stopped_windows() == kRecentWindows; }
+  // One pause, however long, lies within one window.
+  bool was_stopped_again() const { return stopped_windows() > 1; }
   // Whether that is most of what orders have lately waited for.
   bool waits_for_the_disk() const;
   bool was_just_stopped() const { return 10 * last(1).stopped > last(1).span; }
@@ -49,6 +51,9 @@ class Strain {
   // Over some seconds.
   Duration lasting_wait() const { return mean_wait(kKeptWindows); }
   Duration lasting_disk_wait() const;
+  // What a partition that came here should expect. Between its stops a starved host looks well, and others ask it when
+  // they are at their worst, so it names its own worst.
+  Duration wait_to_expect() const;
 
  private:
   static constexpr std::size_t kRecentWindows = 3;
@@ -69,6 +74,7 @@ class Strain {
   };
 
   Window last(std::size_t count) const;
+  std::size_t stopped_windows() const;  // Of the recent ones.
   Duration mean_wait(std::size_t count) const { return last(count).wait(); }
 
   Window open_;
