@@ -25,6 +25,7 @@ constexpr Duration kHedgeAfter = 250ms;  // As the benchmark's client, when a no
 constexpr Duration kStormsHedgeAfter = 400ms;
 constexpr Duration kCalm = 3s;
 constexpr Duration kFaultLasts = 2s;
+constexpr Duration kRestartTakes = 1s;
 constexpr Duration kStallLasts = 1400ms;  // Just short of Limits::peer_silence, which replaces the connection.
 constexpr Duration kFleetsWaveGap = 80ms;
 constexpr Duration kWriteGap = 20ms;
@@ -195,6 +196,7 @@ class Trial {
     const NodeId host = bed_.leader(group_of(PartitionId(0)));
     const NodeId gateway(1);
     if (load_.fault == LoadFault::host_killed) bed_.host(host).crash();
+    if (load_.fault == LoadFault::rolling_restart) restart_from(hosts().front());
     for (Duration at = 1s; load_.fault == LoadFault::host_erratic && begin_ + at < end_; at += 2s) {
       world_.after(at, [this, host] { bed_.host(host).set_cpu_share(1.0 / 3); });
       world_.after(at + 1s, [this, host] { bed_.host(host).set_cpu_share(1); });
@@ -211,6 +213,22 @@ class Trial {
     fake::Host& paused = bed_.host(load_.fault == LoadFault::host_paused ? host : gateway);
     paused.pause();
     world_.after(kFaultLasts, [&paused] { paused.resume(); });
+  }
+
+  void restart_from(NodeId host) {
+    if (host > bed_.nodes().back() || world_.elapsed() >= end_) return;
+    bed_.node(host)->prepare_to_stop([this, host] {
+      bed_.host(host).crash();
+      world_.after(kRestartTakes, [this, host] {
+        TH_CHECK(bed_.start(host));
+        restart_next_once_ready(host);
+      });
+    });
+  }
+
+  void restart_next_once_ready(NodeId host) {
+    if (bed_.node(host)->cluster().ready()) return restart_from(host.next());
+    world_.after(100ms, [this, host] { restart_next_once_ready(host); });
   }
 
   void stall_connection(NodeId one, NodeId other) {
@@ -400,6 +418,7 @@ std::vector<std::pair<std::string, Load>> fleet_cases(double goodput) {
           {"storm", {peak, {{3 * goodput, 10s}}, /*retries=*/true}},
           {"theft-storm", {peak, {{3 * goodput, 20s}}, /*retries=*/true, /*hedges=*/false, LoadFault::theft}},
           {"host-killed", {.calm = peak, .phases = {{0.7 * goodput, 8s}}, .fault = LoadFault::host_killed}},
+          {"rolling", {.calm = peak, .phases = {{0.7 * goodput, 15s}}, .fault = LoadFault::rolling_restart}},
           {"dear", {.calm = peak, .phases = {{peak, 8s}}, .neighbour = {1, /*dear=*/true}}}};
 }
 

@@ -28,8 +28,9 @@ enum class LoadFault : std::uint8_t {
   none,
   host_killed,
   host_paused,
-  host_erratic,  // Its scans get a third of their time in every other second.
-  theft,         // See sim/theft.h.
+  rolling_restart,  // Each host in turn is stopped on request, and the next once it is ready again.
+  host_erratic,     // Its scans get a third of their time in every other second.
+  theft,            // See sim/theft.h.
   // The same with the long tail of 300 hosts, their waves' gap and their network. Orders cost a quarter, so that calls
   // are slow though nothing is full.
   long_tail,
