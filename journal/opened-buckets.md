@@ -6,7 +6,7 @@ A top whose [buckets](watched-keys.md) reach the bar reads its window a second t
 
 | Where | What it cost | How we knew |
 |---|---|---|
-| A lone host | Once [windows were kept](kept-windows.md), the second look was the largest item of the mix: 22 µs a call, and about 14 of reads | A profile of `share` |
+| A lone host | Once windows were kept, the second look was the largest item of the mix: 22 µs a call, and about 14 of reads | A profile of `share` |
 | A cluster | **18% of the tops over the last hour ran twice,** and each run waits for the slowest host | `top_reruns_total` on four nodes with four hours of the ledger at its true density. Nobody had counted it |
 | 300 hosts | Beyond six buckets the second run was on whole tallies, with further rounds of its own | By reading: the bound was 2,048 buckets of all hosts, however few rows they had |
 
@@ -29,6 +29,16 @@ Times are µs of the scan thread for one call of the `history` mix on `share`, f
 A guess must never reach another window. Forecasts are filed under four topics, and an hour's guess under a wider one would have had every host scan a year. It also ends after 32 uses without a renewal, in case it is why calls time out.
 
 Packing rounds a changed bucket up by a sixteenth at most. Without the bound of three, a bucket that gets a small row before each packing would grow without end.
+
+## On 300 machines
+
+One run of 52f2a8cc had the first three changes, a month of rows and the peak of `history`. **About 0.3% of all calls ran twice,** all of them for buckets and none for whole tallies. By calculation it would have been 0.8% without guesses.
+Writing tops' replies was 0.7% of one host's profile, and merging first replies 1.5% of a gateway's. That host's kept windows were at their bound of 80 MiB, without packing.
+
+## Audits after a change of the deciding node
+
+The profiles had another cost of tops. A node that begins to decide the menu repeats every audit 45 s later, and those of countries ran at the priority of calls, since a new filter's sums wait for the verdict.
+Surveys took 13% of a host of `share` in those seconds. These filters have their sums, so their audits now wait for spare time. That saves no CPU, and its effect on latency was not timed.
 
 ## The limit
 
@@ -53,6 +63,6 @@ The profile of the rest is flat, with nothing over a tenth. Fewer reads need ano
 
 ## What is left
 
-- A window that lies anywhere has no guess. By calculation 2% of such tops run twice, which is one call of the mix in 1,300.
+- A window that lies anywhere has no guess. By calculation 2-3% of such tops run twice, which is a third of what remains. A coordinator could predict few rows from a filter's earlier calls and open all buckets at once, but every host would then read such a window twice.
 - The floating bytes of a block's steps are rounded by a share of the prefix, and not of the window. For an hour in the middle of a full block that raises each bucket by about three quarters, which takes the highest close to the bar.
 - A guess is each coordinator's own, and ends when the window has moved on by its length.
