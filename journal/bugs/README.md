@@ -439,6 +439,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`status` hid that the archive hung on the nodes next in line](hung-share-of-a-successor-is-not-shown.md)
 - [An idle connection stopped being counted before its client was told](idle-connection-is-uncounted-while-open.md)
 - [After a pause, the Python client turned a `403` into a minute's wait and `Unknown`](idle-connection-opens-the-key.md)
+- [One call made a host hold the next 16,384 written rows of each partition](idle-trail-holds-written-rows.md)
 - [`IN` gave false for null if its subquery ran on the hosts](in-gives-false-for-null-on-hosts.md)
 - [The rows of tables that inherit from a source were left out](inherited-rows-are-left-out.md)
 - [After a lost majority, `cluster init` hung on the same machines, and nothing said why](init-hangs-on-the-old-machines.md)

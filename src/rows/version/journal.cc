@@ -14,8 +14,8 @@ constexpr std::size_t kMostListedRows = 16384;
 
 }  // namespace
 
-Journal::Reader::Reader(std::shared_ptr<Journal> journal, std::uint64_t position)
-    : journal_(std::move(journal)), position_(position) {
+Journal::Reader::Reader(std::shared_ptr<Journal> journal, std::uint64_t position, std::uint64_t most_bytes)
+    : journal_(std::move(journal)), most_bytes_(most_bytes), position_(position) {
   const std::lock_guard lock(journal_->mutex_);
   journal_->readers_.push_back(this);
   journal_->has_readers_ = true;
@@ -25,7 +25,7 @@ Journal::Reader::~Reader() {
   const std::lock_guard lock(journal_->mutex_);
   std::erase(journal_->readers_, this);
   journal_->has_readers_ = !journal_->readers_.empty();
-  while (journal_->readers_.empty() && !journal_->changes_.empty()) journal_->drop_oldest();
+  journal_->fit();
 }
 
 std::vector<Change> Journal::Reader::take(std::uint64_t position) {
@@ -53,6 +53,7 @@ std::vector<Change> Journal::Reader::take(std::uint64_t position) {
   std::uint64_t slowest = position_;
   for (const Reader* reader : journal_->readers_) slowest = std::min(slowest, reader->position_);
   while (!changes.empty() && changes.front().end <= slowest) journal_->drop_oldest();
+  journal_->fit();
   return taken;
 }
 
@@ -66,7 +67,9 @@ std::uint64_t Journal::add_row(const std::shared_ptr<const MemoryTable>& memory,
   Change& change = changes_.back();
   change.orders = change.orders | order;
   change.rows.push_back(row);
-  return change.end = ++position_;
+  change.end = ++position_;
+  fit();
+  return position_;
 }
 
 std::uint64_t Journal::add(Change change) {
@@ -75,6 +78,7 @@ std::uint64_t Journal::add(Change change) {
   if (!has_readers_.load(std::memory_order_relaxed)) return position_;
   const std::lock_guard lock(mutex_);
   keep(std::move(change));
+  fit();
   return position_;
 }
 
@@ -84,14 +88,37 @@ void Journal::keep(Change change) {
     if (memory_tables_ == 0 || old.end + kMostListedRows > position_) break;
     if (!old.memory) continue;
     TH_PROBE("journal.reader_lagged");
+    held_bytes_ -= old.held_bytes;
     old = {.orders = old.orders, .begin = old.begin, .end = old.end};
     --memory_tables_;
   }
+  const auto has_table = [](const Change& old) { return old.memory != nullptr; };
+  const bool is_counted = change.memory && memory_tables_ > 0 &&
+                          std::find_if(changes_.rbegin(), changes_.rend(), has_table)->memory == change.memory;
+  change.held_bytes = sizeof change + std::span(change.rows).size_bytes() +
+                      (change.memory && !is_counted ? change.memory->size_bytes() : 0);
+  held_bytes_ += change.held_bytes;
   memory_tables_ += change.memory ? 1 : 0;
   changes_.push_back(std::move(change));
 }
 
+// A reader that comes every second loses nothing by one that does not, and the other is served as far as that goes.
+void Journal::fit() {
+  std::uint64_t most_bytes = 0;
+  std::uint64_t needed_from = UINT64_MAX;
+  for (const Reader* reader : readers_) {
+    if (reader->most_bytes_ == UINT64_MAX) {
+      needed_from = std::min(needed_from, reader->position_);
+    } else {
+      most_bytes = std::max(most_bytes, reader->most_bytes_);
+    }
+  }
+  while (!changes_.empty() && changes_.front().end <= needed_from && (held_bytes_ > most_bytes || most_bytes == 0))
+    drop_oldest();
+}
+
 void Journal::drop_oldest() {
+  held_bytes_ -= changes_.front().held_bytes;
   memory_tables_ -= changes_.front().memory ? 1 : 0;
   changes_.pop_front();
 }

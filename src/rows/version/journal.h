@@ -26,6 +26,7 @@ struct Change {
   // The table's positions before and after it.
   std::uint64_t begin = 0;
   std::uint64_t end = 0;
+  std::uint64_t held_bytes = 0;  // In a journal. Only the first of several changes counts their memory table.
 };
 
 // Every way in which rows enter or leave one table of one replica, for those who keep something that was made of them.
@@ -37,12 +38,15 @@ class Journal {
  public:
   class Reader {
    public:
-    Reader(std::shared_ptr<Journal> journal, std::uint64_t position);
+    // One that may stay away for longer than a second says how much the journal should hold for it meanwhile.
+    Reader(std::shared_ptr<Journal> journal, std::uint64_t position, std::uint64_t most_bytes = UINT64_MAX);
     Reader(const Reader&) = delete;
     Reader& operator=(const Reader&) = delete;
     ~Reader();
 
     bool reads(const Journal& journal) const { return &journal == journal_.get(); }
+    // About what the journal holds for all its readers.
+    std::uint64_t held_bytes() const { return journal_->held_bytes_; }
     // All changes from its position up to this later one, which becomes its position.
     std::vector<Change> take(std::uint64_t position);
 
@@ -50,6 +54,7 @@ class Journal {
     friend class Journal;
 
     std::shared_ptr<Journal> journal_;
+    const std::uint64_t most_bytes_;
     std::uint64_t position_;  // Guarded by the journal's mutex.
   };
 
@@ -61,9 +66,11 @@ class Journal {
  private:
   void keep(Change change);
   void drop_oldest();
+  void fit();
 
   std::uint64_t position_ = 0;  // The writer's alone.
   std::atomic<bool> has_readers_ = false;
+  std::atomic<std::uint64_t> held_bytes_ = 0;
 
   std::mutex mutex_;  // Guards the rest.
   std::vector<const Reader*> readers_;

@@ -10,6 +10,9 @@ namespace {
 
 // Of Limits::partial_cache_bytes: 80 MiB, or some 15,000 windows. More would come out of the page cache.
 constexpr std::uint64_t kOneIn = 16;
+// Of that, for each: 640 KiB, or the memory tables of some thousand rows.
+constexpr std::uint64_t kTrailsOneIn = 128;
+constexpr std::uint64_t kLeastTrailBytes = 64_KiB;
 constexpr std::uint64_t kLeastCapacityBytes = 1_KiB;
 // Those that go first are those whose lives end first.
 constexpr Duration kLife = 3min;
@@ -40,7 +43,8 @@ KeptWindows::KeptWindows(Env& env)
       account_([this] { return size_bytes(); },
                [this](std::uint64_t size_bytes) {
                  const std::lock_guard lock(mutex_);
-                 shrink_to(confined_bytes_ = size_bytes);
+                 fit_trails(size_bytes);
+                 shrink_to(confined_bytes_ = size_bytes - std::min(size_bytes, trails_bytes()));
                }) {}
 
 bool KeptWindows::is_on() const { return env_.limits.partial_cache_bytes / kOneIn >= kLeastCapacityBytes; }
@@ -51,11 +55,12 @@ std::uint64_t KeptWindows::capacity_bytes() const {
 
 KeptWindows::Place KeptWindows::find(std::uint64_t family, std::span<const rows::TableVersion* const> tables) {
   const Instant now = env_.loop.now();
+  const std::uint64_t trail_bytes = std::max(env_.limits.partial_cache_bytes / kOneIn / kTrailsOneIn, kLeastTrailBytes);
   Place place{.family = family};
   const std::lock_guard lock(mutex_);
   for (const rows::TableVersion* table : tables) {
     Followed& followed = trails_[table->journal.get()];
-    if (!followed.trail) followed.trail = std::make_shared<Trail>(++last_trail_, *table);
+    if (!followed.trail) followed.trail = std::make_shared<Trail>(++last_trail_, *table, trail_bytes);
     followed.used = now;
     place.name = rows::mix_key(place.name, static_cast<std::int64_t>(followed.trail->id()));
     place.trails.push_back(followed.trail);
@@ -173,7 +178,8 @@ void KeptWindows::tend() {
   const std::lock_guard lock(mutex_);
   drop_unwanted_by(now);
   absl::erase_if(trails_, [now](const auto& each) { return each.second.used + kLife <= now; });
-  size_gauge_.Set(static_cast<double>(windows_bytes_));
+  fit_trails(env_.limits.partial_cache_bytes / kOneIn);
+  size_gauge_.Set(static_cast<double>(windows_bytes_ + trails_bytes()));
   is_tended_ = !windows_.empty() || !trails_.empty();
   if (is_tended_) next_tending_.start(kTendEvery, [this] { tend(); });
 }
@@ -186,7 +192,18 @@ void KeptWindows::clear() {
 
 std::uint64_t KeptWindows::size_bytes() const {
   const std::lock_guard lock(mutex_);
-  std::uint64_t total = windows_bytes_;
+  return windows_bytes_ + trails_bytes();
+}
+
+// A window needs the trails of all its partitions.
+void KeptWindows::fit_trails(std::uint64_t size_bytes) {
+  if (trails_bytes() <= size_bytes) return;
+  drop_unwanted_by(Instant::max());
+  trails_.clear();
+}
+
+std::uint64_t KeptWindows::trails_bytes() const {
+  std::uint64_t total = 0;
   for (const auto& [journal, followed] : trails_) total += followed.trail->size_bytes();
   return total;
 }

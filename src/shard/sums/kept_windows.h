@@ -84,6 +84,8 @@ class KeptWindows {
   std::uint64_t capacity_bytes() const;
   void tend();
   // These need the lock.
+  std::uint64_t trails_bytes() const;
+  void fit_trails(std::uint64_t size_bytes);
   bool was_seen(rows::Range window);
   static Slot take_nearest(Windows& windows, Ends ends);
   void shrink_to(std::uint64_t size_bytes);

@@ -321,8 +321,7 @@ TEST(SumRunner, AKeptWindowReadsOnlyTheRowsThatDifferAndKeepsToItsMemory) {
   host.replace(9000, 9000);
   EXPECT_EQ(read(3002, 30'000), 5U);
   // Its ends pass each other.
-  for (std::int64_t half = 60; half > -20; half -= 7)
-    host.expect_same(job_for("/spenders", window(7000 - half, 7000 + half)));
+  for (std::int64_t half = 60; half > -20; half -= 7) read(7000 - half, 7000 + half);
   for (std::int64_t from = 0; from < 20'000; from += 400) {
     for (std::int64_t to = from + 50; to < from + 4000; to += 400) read(from, to);
   }
@@ -330,6 +329,47 @@ TEST(SumRunner, AKeptWindowReadsOnlyTheRowsThatDifferAndKeepsToItsMemory) {
   EXPECT_LT(host.shelf().windows().size_bytes(), 1_MiB + 16_KiB);
   host.world().run_for(11min);
   EXPECT_EQ(host.shelf().windows().size_bytes(), 0U);
+}
+
+TEST(SumRunner, ATrailThatNobodyFollowsHoldsFewWrittenRows) {
+  SummingHost host(1, 256);
+  host.keep_windows();
+  host.load(1000, 0);
+  const Job job = job_for("/spenders", window(500, 9000));
+  host.watch_tops();
+  host.list(job);
+  host.keep();
+  ASSERT_TRUE(host.expect_same(job));
+  std::map<std::weak_ptr<const rows::MemoryTable>, std::size_t, std::owner_less<>> sizes;
+  for (int row = 0; row < 2000; ++row) {
+    host.insert_labelled(host.clock(), std::to_string(row) + std::string(4000, 'x'));
+    for (const auto& version : host.versions()) {
+      if (const auto& memory = version->find(kTable)->memory) sizes[memory] = memory->size_bytes();
+    }
+  }
+  std::size_t held_bytes = 0;
+  for (const auto& [memory, size_bytes] : sizes) held_bytes += memory.expired() ? 0 : size_bytes;
+  EXPECT_LT(held_bytes, kPartitions * 1_MiB);
+  EXPECT_GT(host.shelf().windows().size_bytes(), held_bytes / 2);
+  EXPECT_TRUE(host.expect_same(job));
+}
+
+TEST(SumRunner, ATrailOfLongStringsKeepsToItsMemory) {
+  SummingHost host(1, 256);
+  host.keep_windows();
+  host.load(1000, 0);
+  const Job job = job_for("/spenders", window(500, 9000) + kFilters[3]);
+  host.watch_tops();
+  host.list(job);
+  host.keep();
+  for (int row = 0; row < 2000; ++row) {
+    host.insert_labelled(host.clock(), std::to_string(row) + std::string(4000, 'x'));
+    if (row % 20 != 0) continue;
+    ASSERT_TRUE(host.expect_same(job));
+    host.world().run_for(100ms);
+    ASSERT_LT(host.shelf().windows().size_bytes(), kPartitions * 2_MiB);
+  }
+  EXPECT_GT(host.count("sums_moved_windows_total"), 350);
 }
 
 TEST(SumRunner, WatchedTopsAgreeWithAScanForTiesAndExtremes) {

@@ -29,9 +29,10 @@ rows::Range widened(rows::Range orders, std::uint64_t margin) {
 
 }  // namespace
 
-Trail::Trail(std::uint64_t id, const rows::TableVersion& version)
+Trail::Trail(std::uint64_t id, const rows::TableVersion& version, std::uint64_t most_bytes)
     : id_(id),
-      reader_(version.journal, version.position),
+      most_bytes_(most_bytes),
+      reader_(version.journal, version.position, most_bytes),
       log_(version.position),
       position_(version.position),
       live_rows_(version.live_rows()) {}
@@ -97,7 +98,7 @@ void Trail::prepare(const Request& request) {
     std::ranges::sort(columns_);
     copies_.clear();
   }
-  if (!log_.keeps(request.columns)) log_.widen(*request.version.layout->shape, request.columns);
+  if (!log_.keeps(request.columns)) log_.widen(*request.version.layout->shape, columns_);
   if (request.version.position > position_) catch_up(request.version, request.now);
 }
 
@@ -123,14 +124,21 @@ void Trail::catch_up(const rows::TableVersion& version, Instant now) {
               *rows);
     log_.forget(rows::Range::all(), position_);
   }
-  if (now < trimmed_at_ + kTrimEvery) return;
-  trimmed_at_ = now;
-  log_.trim(std::clamp(live_rows_ / kRowsForALoggedOne, kLeastLoggedRows, kMostLoggedRows), now);
+  if (now >= trimmed_at_ + kTrimEvery) {
+    trimmed_at_ = now;
+    log_.trim(std::clamp(live_rows_ / kRowsForALoggedOne, kLeastLoggedRows, kMostLoggedRows), now);
+  }
   measure();
 }
 
+// Long strings may fill it at any time, and then no later call may come.
 void Trail::measure() {
   std::uint64_t total = log_.size_bytes();
+  if (total > 2 * most_bytes_) {
+    log_.trim(0, trimmed_at_);
+    if (log_.size_bytes() > most_bytes_) log_ = timeline::ChangeLog(position_);
+    total = log_.size_bytes();
+  }
   for (const Copy& copy : copies_) total += copy.sheet->size_bytes();
   size_bytes_ = total;
 }

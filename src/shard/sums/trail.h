@@ -21,8 +21,8 @@ class Trail {
     Instant now;
   };
 
-  // It knows nothing before this version.
-  Trail(std::uint64_t id, const rows::TableVersion& version);
+  // It knows nothing before this version. The journal holds about so many bytes for it, and it twice as many itself.
+  Trail(std::uint64_t id, const rows::TableVersion& version, std::uint64_t most_bytes);
 
   // The node never gives out one twice.
   std::uint64_t id() const { return id_; }
@@ -33,7 +33,7 @@ class Trail {
   // them, unless that is zero or they are more than `most_rows`.
   std::optional<rows::Stretch> rows_of(const Request& request, rows::Range orders, std::uint64_t margin,
                                        std::uint32_t most_rows);
-  std::uint64_t size_bytes() const { return size_bytes_; }
+  std::uint64_t size_bytes() const { return size_bytes_ + reader_.held_bytes(); }
 
  private:
   // The live rows of some orders. A cut runs through several blocks, and all filters and functions pass it in turn.
@@ -56,6 +56,7 @@ class Trail {
   void measure();
 
   const std::uint64_t id_;
+  const std::uint64_t most_bytes_;
   std::atomic<std::uint64_t> size_bytes_ = 0;
 
   std::mutex mutex_;  // Guards the rest.
