@@ -11,9 +11,9 @@ namespace {
 
 constexpr Duration kSocketWrite = 280us;  // With the tunnel, the log and TCP's acknowledgements.
 constexpr double kAwayPrice = 1.5;
-// A guess. It falls to nothing over that time.
-constexpr double kColdSurcharge = 1;
-constexpr Duration kColdFor = 3s;
+// For each led partition, whenever one comes or goes. The next subrequests pay it in pieces.
+constexpr Duration kPriceOfAChange = 40ms;
+constexpr Duration kPieceOfAChange = 10ms;
 constexpr Duration kPriceLasts = 20ms;
 
 // By the share of the machines that are quicker.
@@ -48,19 +48,19 @@ SharedMachines::~SharedMachines() {
 }
 
 void SharedMachines::update_price(NodeId host, Machine& machine) {
-  const Duration now = machine.priced_at = bed_.world().elapsed();
+  machine.priced_at = bed_.world().elapsed();
   Node* const node = bed_.node(host);
   if (node == nullptr) return;
-  std::map<GroupId, Duration> led_since;
+  std::vector<GroupId> led;
   double sum = 0;
   for (const GroupId group : node->replicas().groups()) {
     if (kind_of(group) != GroupKind::partition || !node->replicas().leads(group)) continue;
-    const Duration since = led_since[group] = machine.led_since.try_emplace(group, now).first->second;
-    const double coldness = std::max(1 - (now - since) * 1.0 / kColdFor, 0.0);
-    sum += node->cluster().catalog()->prefers(group, host) ? 1 : kAwayPrice + kColdSurcharge * coldness;
+    led.push_back(group);
+    sum += node->cluster().catalog()->prefers(group, host) ? 1 : kAwayPrice;
   }
-  machine.led_since = std::move(led_since);
-  if (sum > 0) machine.price = sum / static_cast<double>(machine.led_since.size());
+  if (sum > 0) machine.price = sum / static_cast<double>(led.size());
+  if (machine.led && *machine.led != led) machine.owed = kPriceOfAChange * std::ssize(led);
+  machine.led = std::move(led);
 }
 
 // A fifth of the usual cost is the same for any number of partitions.
@@ -68,9 +68,9 @@ void SharedMachines::charge(NodeId host, std::size_t partitions) {
   Machine& machine = machines_.at(host);
   if (bed_.world().elapsed() >= machine.priced_at + kPriceLasts) update_price(host, machine);
   const double fifths = 1 + machine.price * static_cast<double>(partitions);
-  const auto cost = std::chrono::round<Duration>(subrequest_ * machine.slowness * fifths / 5);
-  spent_ += cost;
-  fake::Cpu::spend(cost);
+  const Duration piece = std::min(machine.owed, kPieceOfAChange);
+  machine.owed -= piece;
+  fake::Cpu::spend(std::chrono::round<Duration>((subrequest_ * fifths / 5 + piece) * machine.slowness));
 }
 
 }  // namespace th::sim

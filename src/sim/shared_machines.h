@@ -8,7 +8,7 @@ namespace th::sim {
 
 // What work costs on a fleet of shared virtual machines, as it was measured on 300. The same work takes 0.73 to 1.6
 // times the CPU of the median machine. A message costs what it does with a tunnel. A partition costs half as much again
-// away from its preferred leader, and more in its first seconds there, when its pages are not cached.
+// away from its preferred leader, and a host pays once for each change of the partitions that it leads.
 //
 // It charges the simulator's subrequests for as long as it lives, so there is one at a time.
 class SharedMachines {
@@ -18,13 +18,11 @@ class SharedMachines {
   SharedMachines(const SharedMachines&) = delete;
   ~SharedMachines();
 
-  // Of all subrequests so far.
-  Duration spent() const { return spent_; }
-
  private:
   struct Machine {
     double slowness = 1;
-    std::map<GroupId, Duration> led_since;
+    std::optional<std::vector<GroupId>> led;
+    Duration owed{};   // For the last change of those.
     double price = 1;  // Of the mean partition that it leads.
     Duration priced_at{};
   };
@@ -37,7 +35,6 @@ class SharedMachines {
   Testbed& bed_;
   const Duration subrequest_;
   std::map<NodeId, Machine> machines_;
-  Duration spent_{};
 };
 
 }  // namespace th::sim

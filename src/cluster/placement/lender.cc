@@ -17,8 +17,11 @@ constexpr Duration kBetweenLooks = 25ms;
 constexpr Duration kBetweenIdleLooks = 250ms;
 // 50 ms. With 12 ms, the scans and cold pages of real traffic kept 30 leaders a second moving among 300 hosts.
 constexpr int kWaitsInTheTarget = 5;
-// A borrowed partition waits for the disk until its pages are cached, and a loan for that would pass the trouble on.
-constexpr Duration kSettlingIn = 5s;
+// A loan for the trouble that comes with a change would only pass it on. Any change of the led partitions costs a queue
+// of 100 to 200 ms, as what covers them all is made again. And a new one waits for the disk until its pages are cached.
+constexpr Duration kSettlingIn = 2s;
+constexpr Duration kCachingPages = 5s;
+constexpr Duration kLongestHandOver = 1s;
 constexpr Duration kAskTimeout = 200ms;
 // The queue that was there before a loan says nothing of whether it has helped.
 constexpr Duration kBetweenLoans = 300ms;
@@ -58,16 +61,18 @@ Lender::Lender(Context context, LoadMeter& meter, Reclaimer& reclaimer, Fn<bool(
 
 void Lender::on_leader_change(GroupId group, LeaderHint hint) {
   if (kind_of(group) != GroupKind::partition) return;
+  const Instant now = context_.env.loop.now();
   if (hint.leader == context_.env.self) {
-    led_[group] = context_.env.loop.now();
-    if (!context_.catalog->prefers(group, hint.leader)) {
-      settled_at_ = led_[group] + kSettlingIn;
-      next_loan_at_ = std::max(next_loan_at_, led_[group] + kBetweenLoans);
-    }
+    led_[group] = now;
+    settled_at_ = now + kSettlingIn;
+    if (!context_.catalog->prefers(group, hint.leader)) cached_at_ = now + kCachingPages;
     return;
   }
+  if (led_.erase(group) == 0) return;
+  // Its own loans keep it from no further ones.
+  if (now >= lent_at_ + kLongestHandOver) settled_at_ = now + kSettlingIn;
   // What a host has lost for its stops must not come back while they last, either.
-  if (led_.erase(group) > 0 && may_lend() && strain_.was_stopped_again()) note_loan(group);
+  if (may_lend() && strain_.was_stopped_again()) note_loan(group);
 }
 
 bool Lender::may_lend() const {
@@ -96,9 +101,12 @@ void Lender::look(Instant due) {
   busy_gauge_.Set(strain_.calls());
   weigh();
   if (asking_) return;
+  const bool has_settled = now >= settled_at_ && (now >= cached_at_ || !strain_.waits_for_the_disk());
   if (may_lend() && strain_.exceeds(tolerated_wait())) {
-    const bool is_settling = now < settled_at_ && strain_.waits_for_the_disk();
-    if ((now >= next_loan_at_ && !is_settling) || strain_.is_often_stopped()) seek_borrowers();
+    if ((has_settled && now >= next_loan_at_) || strain_.is_often_stopped()) seek_borrowers();
+  } else if (may_lend() && strain_.is_robbed(tolerated_wait() / 3) && has_settled &&
+             now >= std::max(next_loan_at_, settled_at_) + Strain::kMemory) {
+    seek_borrowers();
   } else if (now >= next_offer_at_ && !reclaimer_.lent().empty()) {
     offer_to_take_back();
   } else if (now >= next_offer_at_ && was_warm_()) {
@@ -166,9 +174,8 @@ Room Lender::room_for(const std::vector<GroupId>& groups) {
   const double share = context_.catalog->partitions / std::max(static_cast<double>(homes_.size()), 1.0);
   const bool is_cached = strain_.lasting_disk_wait() < tolerated_wait() / 5;
   const std::int64_t most_led = std::llround((is_cached ? kMostShares : kMostSharesFromDisk) * share) + inherited();
-  // A slow disk looks well once it is spared, and so does a host that leads nothing. Any other knows its pace.
-  const bool is_resting =
-      (lent_for_the_disk_ || led_.empty()) && !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
+  // A slow host looks well once it has lent enough.
+  const bool is_resting = !reclaimer_.lent().empty() && context_.env.loop.now() < next_recall_at_;
   Room room{.wait_us = strain_.wait_to_expect().count(),
             .busy = strain_.busy_with(led_weight()),
             .for_one_more = strain_.busy_with(1),
@@ -228,6 +235,7 @@ void Lender::lend(const std::map<GroupId, NodeId>& loans) {
   TH_PROBE("cluster.lent");
   log::info("calls wait {} ms here, so other nodes are to lead {} of its {} partitions", strain_.wait() / 1ms,
             loans.size(), led_.size());
+  lent_at_ = context_.env.loop.now();
   loans_.Increment(static_cast<double>(loans.size()));
   for (const auto& [group, borrower] : loans) {
     note_loan(group);
@@ -236,7 +244,6 @@ void Lender::lend(const std::map<GroupId, NodeId>& loans) {
 }
 
 void Lender::note_loan(GroupId group) {
-  lent_for_the_disk_ = strain_.waits_for_the_disk() || (lent_for_the_disk_ && !reclaimer_.lent().empty());
   reclaimer_.lend(group);
   const Instant now = context_.env.loop.now();
   const Duration least = kLeastLoan * context_.env.limits.steady_after;

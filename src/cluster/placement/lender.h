@@ -51,8 +51,9 @@ class Lender {
   Instant weighed_at_;
   bool asking_ = false;
   Instant next_loan_at_;
-  Instant settled_at_;  // The pages of what it has borrowed should be cached by then.
-  bool lent_for_the_disk_ = false;
+  Instant lent_at_;
+  Instant settled_at_;
+  Instant cached_at_;
   Instant next_offer_at_;
   Instant next_recall_at_;  // While calls go on.
   std::optional<Instant> recalled_at_;

@@ -18,7 +18,7 @@ class Lending : public testing::Test {
     for (std::uint32_t id = 1; id <= kNodes; ++id) {
       Host& host = hosts[id];
       bed.cluster(id).meter().watch({.busy_with_calls = [&host] { return host.busy; },
-                                     .queueing_delay = [&host] { return host.queue; },
+                                     .queueing_delay = [&host] { return std::max(host.queue, host.least_queue); },
                                      .disk_delay = [&host] { return host.disk_delay; }});
     }
     work();
@@ -84,23 +84,10 @@ class Lending : public testing::Test {
       bed.cluster(id).on_warmth([id](PartitionId) { return id == kSlow + 1; });
   }
 
-  // That neighbour is well again as soon as it has lent, and then the slow host needs it.
-  std::size_t borrowed_after_a_loan() {
-    EXPECT_TRUE(bed.world.run_until([this] { return partitions_led_by(kSlow + 1) < 4; }, 5s));
-    hosts[kSlow + 1].slowness = 1;
-    hosts[kSlow + 1].disk_delay = {};
-    let_only_one_borrow();
-    bed.world.run_for(4s);
-    const std::size_t before = partitions_led_by(kSlow + 1);
-    EXPECT_GT(before, 0);
-    hosts[kSlow].slowness = 3;
-    bed.world.run_for(3s);
-    return partitions_led_by(kSlow + 1) - before;
-  }
-
   struct Host {
     double slowness = 1;
     Duration queue{};
+    Duration least_queue{};
     Duration busy{};
     Duration disk_delay{};
   };
@@ -214,12 +201,39 @@ TEST_F(Lending, ABorrowerDoesNotPassOnTheTroubleOfItsColdPages) {
   EXPECT_LE(partitions_led_by(borrower), 3) << "unless it lasts";
 }
 
-TEST_F(Lending, ABorrowerThatIsRobbedLendsAtOnce) {
+TEST_F(Lending, TheQueueThatAChangeOfLeadersCostsStartsNoChainOfLoans) {
+  usual_busy = 0.3;
+  start();
+  for (std::uint32_t id = 1; id <= kNodes; ++id) {
+    bed.replicas(id).on_leader_change([this, id](GroupId, LeaderHint hint) {
+      if (hint.leader != NodeId(id)) return;
+      hosts[id].slowness = 5;
+      bed.world.after(1s, [this, id] { hosts[id].slowness = 1; });
+    });
+  }
+  hosts[kSlow].slowness = 6;
+  EXPECT_LE(hand_overs_in(10s), 4);
+  EXPECT_LE(partitions_led_by(kSlow), 2);
+}
+
+TEST_F(Lending, ABorrowerThatIsRobbedLendsOnceItHasSettled) {
   start();
   const std::uint32_t borrower = await_borrower();
   hosts[borrower].slowness = 2.5;
-  bed.world.run_for(1500ms);
+  bed.world.run_for(2s);
   EXPECT_LE(partitions_led_by(borrower), 3);
+}
+
+TEST_F(Lending, AHostThatIsRobbedInShortSlicesLendsBeforeItsQueueIsLong) {
+  start();
+  hosts[kSlow].slowness = 1.8;
+  hosts[kSlow].least_queue = 30ms;
+  EXPECT_EQ(hand_overs_in(6s), 0);
+  for (int slice = 0; slice < 200; ++slice) {
+    stop_slow_host(bed.world.random().between(4ms, 12ms));
+    bed.world.run_for(bed.world.random().between(6ms, 18ms));
+  }
+  EXPECT_LT(partitions_led_by(kSlow), 4);
 }
 
 TEST_F(Lending, AHostWithRoomBorrowsMoreThanHalfAShare) {
@@ -242,16 +256,15 @@ TEST_F(Lending, AHostThatWaitsALittleForItsDiskBorrowsOnlyHalfAShare) {
   EXPECT_EQ(partitions_led_by(kSlow + 1), 6);
 }
 
-TEST_F(Lending, AHostThatHasLentBorrowsOnceItHasRoom) {
-  start();
-  hosts[kSlow + 1].slowness = 2.2;
-  EXPECT_GT(borrowed_after_a_loan(), 0);
-}
-
-TEST_F(Lending, AHostThatHasLentForItsDiskDoesNot) {
+TEST_F(Lending, AHostThatHasLentBorrowsNothingThoughItLooksWell) {
   start();
   hosts[kSlow + 1].disk_delay = 200ms;
-  EXPECT_EQ(borrowed_after_a_loan(), 0);
+  ASSERT_TRUE(bed.world.run_until([this] { return partitions_led_by(kSlow + 1) < 4; }, 5s));
+  hosts[kSlow + 1].disk_delay = {};
+  let_only_one_borrow();
+  bed.world.run_for(4s);
+  hosts[kSlow].slowness = 3;
+  EXPECT_EQ(hand_overs_in(3s), 0);
 }
 
 TEST_F(Lending, OneColdReplicaKeepsNoOtherPartitionFromAHost) {

@@ -23,6 +23,7 @@ bool Strain::add(const Look& look) {
   open_.waited += std::max({look.late, look.queued, look.parked});
   open_.parked += look.parked > std::max(look.late, look.queued) ? look.parked : 0us;
   ++open_.looks;
+  open_.late += look.late;
   open_.stopped += std::max(look.late - kUsualLateness, 0us);
   open_.calls += look.calls;
   open_.loop += look.loop;
@@ -47,6 +48,7 @@ Strain::Window Strain::last(std::size_t count) const {
     sum.waited += one.waited;
     sum.parked += one.parked;
     sum.looks += one.looks;
+    sum.late += one.late;
     sum.stopped += one.stopped;
     sum.calls += one.calls;
     sum.loop += one.loop;
@@ -61,6 +63,12 @@ bool Strain::exceeds(Duration wait) const {
                      windows_[1].wait() > std::max(wait, windows_[2].wait());
   const auto is_long = [wait](const Window& one) { return one.wait() > wait; };
   return grows || is_often_stopped() || std::ranges::all_of(windows_ | std::views::take(kWindowsInASecond), is_long);
+}
+
+bool Strain::is_robbed(Duration wait) const {
+  const Window kept = last(kKeptWindows);
+  const auto long_windows = std::ranges::count_if(windows_, [wait](const Window& one) { return one.wait() > wait; });
+  return 2 * static_cast<std::size_t>(long_windows) > kKeptWindows && kept.late > kept.looks * kUsualLateness / 2;
 }
 
 std::size_t Strain::stopped_windows() const {

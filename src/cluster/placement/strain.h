@@ -15,6 +15,7 @@ namespace th::cluster {
 class Strain {
  public:
   static constexpr Duration kWindow = 200ms;
+  static constexpr Duration kMemory = 3s;
 
   // Of the time since the last.
   struct Look {
@@ -33,6 +34,10 @@ class Strain {
   // Whether orders have waited longer than `wait` for a second, or that wait is growing fast, or the machine is often
   // stopped. One stop or one long scan is over by the time that it is seen, and so is not enough.
   bool exceeds(Duration wait) const;
+  // Whether, for most of its memory, orders have waited longer than `wait` and timers have been late too. Other tenants
+  // often take half of a core in slices too short to count as stops. Such a host is the last in most calls, and the
+  // next burst gives it a long queue.
+  bool is_robbed(Duration wait) const;
   // About the part of its work that the host should be rid of, if it is any. A queue grows by what cannot be done, and
   // stops hold up a single partition as much as many.
   double excess() const;
@@ -57,13 +62,14 @@ class Strain {
 
  private:
   static constexpr std::size_t kRecentWindows = 3;
-  static constexpr std::size_t kKeptWindows = 15;
+  static constexpr std::size_t kKeptWindows = kMemory / kWindow;
 
   struct Window {
     Duration span{};
     Duration waited{};  // Summed over the looks.
     Duration parked{};  // The part of that which was for the disk.
     std::int64_t looks = 0;
+    Duration late{};
     Duration stopped{};
     Duration calls{};
     Duration loop{};
