@@ -35,6 +35,18 @@ Packing rounds a changed bucket up by a sixteenth at most. Without the bound of 
 One run of 52f2a8cc had the first three changes, a month of rows and the peak of `history`. **About 0.3% of all calls ran twice,** all of them for buckets and none for whole tallies. By calculation it would have been 0.8% without guesses.
 Writing tops' replies was 0.7% of one host's profile, and merging first replies 1.5% of a gateway's. That host's kept windows were at their bound of 80 MiB, without packing.
 
+## A borrower's kept windows
+
+Kept windows are of a set of partitions. In that run any change of a host's leaders cost it 100 to 400 ms of CPU at once, and borrowers became the last hosts.
+
+| Option | |
+|---|---|
+| **A borrowed partition gets a subrequest of its own,** as it already did for queries | The host's own windows keep their name, also when the loan ends, and only one partition is added up anew. It costs a borrower a second subrequest in each wide call, about 25 µs by calculation. So it applies only while an eighth of the partitions at most are away from their preferred leaders |
+| Start from the window of a subset, and add the new partition | No second subrequest, but a new way to a wrong sum. Not built |
+| A window for each partition | It would serve a lender too, and have every call add four sets of cells. Not built |
+
+A test shows that a stand-in's windows survive. The gain was not timed. **A lender still adds up its windows again,** unless it has led just those partitions lately.
+
 ## Audits after a change of the deciding node
 
 The profiles had another cost of tops. A node that begins to decide the menu repeats every audit 45 s later, and those of countries ran at the priority of calls, since a new filter's sums wait for the verdict.
