@@ -114,13 +114,16 @@ bool Scheduler::has_room(const Queue& queue, Instant now) const {
 Scheduler::Queue* Scheduler::next_queue(Instant now) {
   Queue* first_due = nullptr;
   Queue* least_served = nullptr;
+  Queue* batch = nullptr;
   for (auto& [key, queue] : queues_) {
     if (queue.tasks.empty()) continue;
     const std::optional<Instant> due = queue.tasks.front().due;
     Queue*& best = due ? first_due : least_served;
     const bool is_better = best == nullptr || (due ? due < best->tasks.front().due : queue.served < best->served);
     if (is_better && has_room(queue, now)) best = &queue;
+    if (queue.tasks.front().is_batched && (batch == nullptr || due < batch->tasks.front().due)) batch = &queue;
   }
+  if (batch != nullptr && batch != first_due && has_room(*batch, now) && may_go_on(*batch)) first_due = batch;
   if (first_due == nullptr || least_served == nullptr) return first_due != nullptr ? first_due : least_served;
   return least_served->served < first_due->served ? least_served : first_due;
 }
@@ -133,31 +136,31 @@ bool Scheduler::hire(Instant now) {
   return true;
 }
 
-// All of the batch become due with its first. Their times of arrival stay in place, for queueing_delay().
-void Scheduler::make_batch(Queue& queue) {
-  const Instant due = *queue.tasks.front().due;
+// The tasks only trade places, so other queues see the same turns as before.
+void Scheduler::Queue::make_batch() {
   Instant until = Instant::max();
-  for (const auto& [key, other] : queues_) {
-    if (other.principal != queue.principal && !other.tasks.empty())
-      until = std::min(until, other.tasks.front().due.value_or(until));
-  }
   absl::InlinedVector<std::pair<std::uint64_t, std::size_t>, 64> order;
-  for (const Queued& next : queue.tasks) {
-    if (next.slack == 0us || *next.due > until) break;
+  for (Queued& next : tasks) {
+    if (next.slack == 0us || next.is_batched || *next.due > until) break;
     until = std::min(until, *next.due + next.slack);
+    next.is_batched = true;
     order.emplace_back(next.likeness, order.size());
   }
   if (order.size() < 2) return;
   TH_PROBE("scheduler.batched");
   std::ranges::sort(order);
-  absl::InlinedVector<Queued, 16> batch;
+  absl::InlinedVector<std::pair<Task, Duration>, 16> batch;
   batch.reserve(order.size());
-  for (const auto& [likeness, at] : order)
-    batch.push_back({.task = std::move(queue.tasks[at].task),
-                     .expected = queue.tasks[at].expected,
-                     .due = due,
-                     .since = queue.tasks[batch.size()].since});
-  std::ranges::move(batch, queue.tasks.begin());
+  for (const auto& [likeness, at] : order) batch.emplace_back(std::move(tasks[at].task), tasks[at].expected);
+  for (std::size_t at = 0; at < batch.size(); ++at) std::tie(tasks[at].task, tasks[at].expected) = std::move(batch[at]);
+}
+
+bool Scheduler::may_go_on(const Queue& batch) const {
+  return std::ranges::all_of(queues_ | std::views::values, [&](const Queue& other) {
+    if (other.tasks.empty() || !other.tasks.front().due) return true;
+    const Queued& next = other.tasks.front();
+    return batch.tasks.front().due <= *next.due + (other.principal == batch.principal ? next.slack : 0us);
+  });
 }
 
 std::int64_t Scheduler::busy_weight_of(PrincipalId principal) const {
@@ -182,7 +185,7 @@ void Scheduler::work() {
   if (pool_ == Pool::scan) listener.emplace([&] { on_disk_wait(*running); });
   std::unique_lock lock(mutex_);
   for (Instant now = env_.loop.now(); Queue* const queue = next_queue(now);) {
-    if (queue->tasks.front().slack != 0us) make_batch(*queue);
+    queue->make_batch();
     Queued queued = std::move(queue->tasks.front());
     queue->tasks.pop_front();
     served_floor_ = std::max(served_floor_, queue->served);

@@ -77,9 +77,10 @@ class Scheduler {
     Duration expected;
     std::optional<Instant> due;
     bool is_long = false;  // By what is known of its call.
-    Duration slack{};      // Zero if it takes part in no batch, or is in one.
+    Duration slack{};      // Zero if it takes part in no batch.
     std::uint64_t likeness = 0;
     Instant since;
+    bool is_batched = false;
   };
   struct Queue {
     PrincipalId principal;
@@ -94,6 +95,8 @@ class Scheduler {
     bool has_long_tasks() const { return long_in_a_row > 1; }
     bool next_is_long() const { return has_long_tasks() || tasks.front().is_long; }
     bool idle() const { return tasks.empty() && running == 0; }
+    // Of the next tasks, unless they are in one.
+    void make_batch();
   };
   struct Running {
     const Queue* queue;
@@ -111,7 +114,7 @@ class Scheduler {
   void on_disk_wait(Running& running);
   bool has_room(const Queue& queue, Instant now) const;
   Queue* next_queue(Instant now);
-  void make_batch(Queue& queue);
+  bool may_go_on(const Queue& batch) const;
   std::int64_t busy_weight_of(PrincipalId principal) const;
 
   Env& env_;

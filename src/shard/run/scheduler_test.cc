@@ -73,13 +73,17 @@ TEST_F(SchedulerTest, LikeCallsRunInARowUnlessOneIsDueMuchLater) {
             "a");
 }
 
-TEST_F(SchedulerTest, ABatchPassesNeitherAnExpensiveCallNorThatOfAnotherPrincipal) {
-  const FlowId bob = flow_of(kBob, "risk", 0);
-  submit_call(bob, 'X', 0ms, 15ms);  // It takes the spare thread, so his next call stays queued.
-  for (Duration due_in = 1ms; const char mark : {'b', 'a', 'D', 'f', 'e', 'Y', 'd', 'c'})
-    submit_call(mark == 'Y' ? bob : flow_, mark, due_in += 1ms, mark == 'D' ? 3ms : 100us, mark);
+TEST_F(SchedulerTest, ABatchPassesOnlyTheCheapCallsOfItsOwnPrincipal) {
+  // They take the spare threads, so that one thread runs all the calls.
+  for (const std::uint32_t route : {8, 9}) submit(flow_of(kBob, "risk", route), back, '.', 10s);
+  world_.run_for(1ms);
+  const FlowId other_route = flow_of(kAnn, "risk", 1);
+  for (Duration due_in = 0ms; const char mark : std::string_view("e2d1cbZa"))
+    submit_call(std::isdigit(mark) != 0 ? other_route : flow_, mark, due_in += 2ms, mark == 'Z' ? 3ms : 100us, mark);
+  world_.run_for(100us);
+  submit_call(flow_of(kBob, "risk", 0), 'Y', 11ms, 100us);  // After the batch has begun.
   world_.run_for(1s);
-  EXPECT_EQ(ended_, "abDefdcXY");
+  EXPECT_EQ(ended_, "bcd12YeZa");
 }
 
 TEST_F(SchedulerTest, TheLongCallsOfManyPrincipalsLeaveAThreadToACheapOneThatIsDueLater) {
