@@ -123,7 +123,7 @@ Scheduler::Queue* Scheduler::next_queue(Instant now) {
     if (is_better && has_room(queue, now)) best = &queue;
     if (queue.tasks.front().is_batched && (batch == nullptr || due < batch->tasks.front().due)) batch = &queue;
   }
-  if (batch != nullptr && batch != first_due && has_room(*batch, now) && may_go_on(*batch)) first_due = batch;
+  if (batch != nullptr && batch != first_due && has_room(*batch, now) && may_go_on(*batch, now)) first_due = batch;
   if (first_due == nullptr || least_served == nullptr) return first_due != nullptr ? first_due : least_served;
   return least_served->served < first_due->served ? least_served : first_due;
 }
@@ -136,13 +136,19 @@ bool Scheduler::hire(Instant now) {
   return true;
 }
 
+// One that is long overdue gives away no more than a quarter of the time that it has left.
+Instant Scheduler::Queued::passable_until(Instant now) const {
+  const Duration left = *due + kSlackOneIn * slack - now;
+  return *due + std::clamp(left / 4, 0us, slack);
+}
+
 // The tasks only trade places, so other queues see the same turns as before.
-void Scheduler::Queue::make_batch() {
+void Scheduler::Queue::make_batch(Instant now) {
   Instant until = Instant::max();
   absl::InlinedVector<std::pair<std::uint64_t, std::size_t>, 64> order;
   for (Queued& next : tasks) {
     if (next.slack == 0us || next.is_batched || *next.due > until) break;
-    until = std::min(until, *next.due + next.slack);
+    until = std::min(until, next.passable_until(now));
     next.is_batched = true;
     order.emplace_back(next.likeness, order.size());
   }
@@ -155,11 +161,11 @@ void Scheduler::Queue::make_batch() {
   for (std::size_t at = 0; at < batch.size(); ++at) std::tie(tasks[at].task, tasks[at].expected) = std::move(batch[at]);
 }
 
-bool Scheduler::may_go_on(const Queue& batch) const {
+bool Scheduler::may_go_on(const Queue& batch, Instant now) const {
   return std::ranges::all_of(queues_ | std::views::values, [&](const Queue& other) {
     if (other.tasks.empty() || !other.tasks.front().due) return true;
     const Queued& next = other.tasks.front();
-    return batch.tasks.front().due <= *next.due + (other.principal == batch.principal ? next.slack : 0us);
+    return batch.tasks.front().due <= (other.principal == batch.principal ? next.passable_until(now) : *next.due);
   });
 }
 
@@ -185,7 +191,7 @@ void Scheduler::work() {
   if (pool_ == Pool::scan) listener.emplace([&] { on_disk_wait(*running); });
   std::unique_lock lock(mutex_);
   for (Instant now = env_.loop.now(); Queue* const queue = next_queue(now);) {
-    queue->make_batch();
+    queue->make_batch(now);
     Queued queued = std::move(queue->tasks.front());
     queue->tasks.pop_front();
     served_floor_ = std::max(served_floor_, queue->served);

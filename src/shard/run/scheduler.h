@@ -81,6 +81,9 @@ class Scheduler {
     std::uint64_t likeness = 0;
     Instant since;
     bool is_batched = false;
+
+    // Tasks that are due by then may pass it. It has a due time.
+    Instant passable_until(Instant now) const;
   };
   struct Queue {
     PrincipalId principal;
@@ -96,7 +99,7 @@ class Scheduler {
     bool next_is_long() const { return has_long_tasks() || tasks.front().is_long; }
     bool idle() const { return tasks.empty() && running == 0; }
     // Of the next tasks, unless they are in one.
-    void make_batch();
+    void make_batch(Instant now);
   };
   struct Running {
     const Queue* queue;
@@ -114,7 +117,7 @@ class Scheduler {
   void on_disk_wait(Running& running);
   bool has_room(const Queue& queue, Instant now) const;
   Queue* next_queue(Instant now);
-  bool may_go_on(const Queue& batch) const;
+  bool may_go_on(const Queue& batch, Instant now) const;
   std::int64_t busy_weight_of(PrincipalId principal) const;
 
   Env& env_;

@@ -33,7 +33,7 @@ class SchedulerTest : public testing::Test {
   void submit_call(FlowId flow, char mark, Duration due_in, Duration cost, std::uint64_t likeness = 0) {
     Order order;
     order.priority.set(3, {(800ms - due_in).count(), static_cast<std::uint32_t>(cost.count())});
-    scheduler_.submit(flow, {order, Instant(800ms), likeness}, {}, back, [this, mark, cost] {
+    scheduler_.submit(flow, {order, deadline_, likeness}, {}, back, [this, mark, cost] {
       fake::Cpu::spend(cost);
       ended_ += mark;
     });
@@ -44,7 +44,9 @@ class SchedulerTest : public testing::Test {
 
   const FlowId flow_ = flow_of(kAnn, "risk", 0);
   fake::World world_;
-  Scheduler scheduler_{boot(world_), Pool::scan};
+  Env& env_ = boot(world_);
+  const Instant deadline_ = env_.loop.now() + 800ms;
+  Scheduler scheduler_{env_, Pool::scan};
   std::string ended_;
 };
 
@@ -71,6 +73,13 @@ TEST_F(SchedulerTest, LikeCallsRunInARowUnlessOneIsDueMuchLater) {
             "aabbcc"
             "abbcc"
             "a");
+}
+
+TEST_F(SchedulerTest, ACallThatIsNearlyOutOfTimeIsNotPassed) {
+  world_.run_for(780ms);
+  for (const char mark : {'c', 'b', 'a'}) submit_call(flow_, mark, ('c' - mark) * 10ms, 100us, mark);
+  world_.run_for(1s);
+  EXPECT_EQ(ended_, "cba");
 }
 
 TEST_F(SchedulerTest, ABatchPassesOnlyTheCheapCallsOfItsOwnPrincipal) {
