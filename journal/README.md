@@ -54,6 +54,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
 | [opened-buckets.md](opened-buckets.md) | opened keys that stay with a window, and guesses that spare a top its second run | Current |
 | [kept-windows.md](kept-windows.md) | moving a window's sums by the rows that differ, and what a first reading still costs | Current |
+| [batches-and-slow-disks.md](batches-and-slow-disks.md) | like calls in a row, cheaper lists, and a slow disk that holds up only its own calls | Current |
 | [waiting-for-memory.md](waiting-for-memory.md) | fewer rows and bytes for each subrequest, overlapped cache misses, and cheaper parking | Current |
 | [cost-of-an-order.md](cost-of-an-order.md) | what stored sums keep in memory, finer steps, and one run of a function for all filters | Current |
 | [edges-and-dead-rows.md](edges-and-dead-rows.md) | from the sums of blocks to the fenced version | Current |
