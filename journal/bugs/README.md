@@ -264,6 +264,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`load` of a Delta table stored the wrong column, or null for a partition value](delta-column-mapping.md)
 - [A Delta mirror ignored the schema in its log](delta-files-ignore-the-log.md)
 - [A Delta table's partition time in UTC is read in the zone of `--timezone`](delta-folder-in-utc-takes-the-timezone.md)
+- [An erased row came back when its Delta table dropped another column](delta-schema-brings-erased-rows-back.md)
 - [Describing computed with stand-ins](describing-computes-with-stand-ins.md)
 - [Descriptions of prepared statements filled a node](descriptions-fill-a-node.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
@@ -597,6 +598,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`--null=nan` does not apply to the folder of a Parquet file](nan-folder-of-a-parquet-file.md)
 - [A narrower partition key forgets the versions of deleted rows](narrower-partition-key-forgets-deleted-versions.md)
 - [An export as NDJSON printed `_digest` without quotes](ndjson-exports-a-bare-digest.md)
+- [`load` refused folders whose order decides nothing](needless-order-refusals.md)
 - [A follower of PostgreSQL stops where it cannot tell that nothing is missing](needless-stops-of-a-postgres-follower.md)
 - [A constant `-0.0` gave wrong answers while two releases ran together](negative-zero-in-a-rolling-upgrade.md)
 - [Two nested loops over a group's rows gave a wrong answer again](nested-loops-share-a-cursor.md)
@@ -618,6 +620,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
 - [A topic that is read anew erases a row that was made again and then updated by a client](new-reading-erases-an-updated-row.md)
 - [A new schema that 0.9.0 began is swapped in after the finish, and drops live rows](new-schema-begun-before-the-finish-drops-live-rows.md)
+- [A new schema gave a renamed column's former name to another, unasked](new-schema-reuses-a-name.md)
 - [A node took a new service while it had no room for live ones](new-service-takes-the-room-of-live-ones.md)
 - [After a rescue, a new table or a purge erases a forgotten table](new-table-erases-a-forgotten-one.md)
 - [After a rescue of the catalog, a new table has the rows of a forgotten one](new-table-takes-a-forgotten-id.md)

@@ -121,9 +121,14 @@ class ColumnChange : public std::enable_shared_from_this<ColumnChange> {
                 service, fits.error().detail, next_.name);
   }
 
-  // A replacement starts without sources.
+  // A replacement starts without sources, and a mirror has no other writer.
   void check_sources() {
-    if (!next_.is_replaced) reading_ = ReadingChange::between(table().schema, next_.table.schema);
+    if (next_.is_replaced) {
+      if (!table().mirror->empty()) return commit();
+      const Result<> go_on = check_writers_go_on(table().schema, next_.table.schema);
+      return go_on ? commit() : refuse(go_on.error());
+    }
+    reading_ = ReadingChange::between(table().schema, next_.table.schema);
     if (!reading_.concerns_sources()) return commit();
     has_unrecorded_files_ = !table().keeps_sources && numbering_columns(table().schema);
     check_page({});

@@ -81,13 +81,9 @@ Result<std::optional<std::uint64_t>> number_in_header(const Exchange& exchange, 
 // Every request of release 0.8.0's commands names the rescues.
 Result<Sender> sender_of(const Exchange& exchange) {
   if (exchange.request.header("tallyhost-rescues")) return command_is_too_old();
-  const auto copy = exchange.request.header(kUnaskedCopyHeader);
-  using enum ErasedRows;
   return Sender{TH_TRY(number_in_header(exchange, kLossesHeader)), TH_TRY(number_in_header(exchange, kWriterHeader)),
                 TH_TRY(number_in_header(exchange, "tallyhost-table-version")),
-                !copy                 ? come_back
-                : *copy == kReadAlike ? come_back_if_changed
-                                      : stay_out};
+                exchange.request.header(kUnaskedCopyHeader) ? ErasedRows::stay_out : ErasedRows::come_back};
 }
 
 Result<> insert_rows(ApiParts& parts, Exchange& exchange) { return write(parts, exchange, WriteKind::insert); }

@@ -92,37 +92,6 @@ class KeyHasher {
   Bytes bytes_;
 };
 
-// Hashes a row's values into the lower half of a number, and the columns that it had into the upper. It is stored too.
-class ValueHasher {
- public:
-  explicit ValueHasher(const rows::Shape& shape) : columns_(shape.columns()) {
-    std::uint64_t layout = shape.last_change;
-    for (const Column& column : shape.schema.columns) layout = checksum(encode(column.id), layout);
-    layout_ = layout << kHalfBits;
-  }
-
-  template <class CellAt>
-  Result<Version> operator()(KeyHash key, CellAt cell_at) {
-    bytes_.clear();
-    abi::Writer writer(bytes_);
-    for (std::uint32_t position = 0; position < columns_; ++position) {
-      const Value cell = TH_TRY(Result<Value>(cell_at(position)));
-      writer.put(static_cast<std::uint8_t>(cell.index()));
-      std::visit(Overloaded{[](std::monostate) {}, [&](auto value) { writer.put(value); }}, cell);
-    }
-    return static_cast<std::int64_t>(layout_ | checksum(bytes_, static_cast<std::uint64_t>(key[0])) >> kHalfBits);
-  }
-
-  static bool are_comparable(std::int64_t one, std::int64_t other) { return one >> kHalfBits == other >> kHalfBits; }
-
- private:
-  static constexpr unsigned kHalfBits = 32;
-
-  const std::uint32_t columns_;
-  std::uint64_t layout_ = 0;
-  Bytes bytes_;
-};
-
 Versioned mark_of(TableId table) {
   Versioned mark;
   std::memcpy(mark.hash.data(), sha256(fmt::format("erased {}", table.value)).data(), sizeof mark.hash);
@@ -260,28 +229,23 @@ std::shared_ptr<const rows::Shape> DeletedVersions::shape(rows::Shapes& shapes) 
 Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, const abi::Values& partition_keys,
                                             const EncodedRows& primary_keys, std::int64_t until_us, bool of_mirror) {
   const rows::Shape& shape = table.shape();
-  ValueHasher values_of(shape);
+  const bool keeps_bare_keys = of_mirror && shape.version;
   WriteOutcome outcome;
   std::vector<Versioned> deleted;
   std::vector<rows::Place> places;
   const auto add_named = [&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
     const std::vector<Versioned> named = TH_TRY(versions_of(shape, scope, shape.schema.version_by, slice));
-    const auto bare = of_mirror ? TH_TRY(versions_of(shape, scope, {}, slice)) : std::vector<Versioned>();
+    const auto bare = keeps_bare_keys ? TH_TRY(versions_of(shape, scope, {}, slice)) : std::vector<Versioned>();
     std::ranges::copy_if(named, std::back_inserter(deleted), [](const auto& row) { return row.version.has_value(); });
-    const std::vector<Found> found = TH_TRY(find_versions(table, slice, shape.version));
-    rows::RowReader reader(table.version());
-    for (const Found& stored : found) {
+    for (const Found& stored : TH_TRY(find_versions(table, slice, shape.version))) {
       const auto& [hash, version] = named[stored.index];
       if (version && stored.version > version) {
         ++outcome.stale;
         continue;
       }
       places.push_back(stored.place);
-      if (!version && shape.version) deleted.push_back({hash, stored.version});
-      if (!of_mirror) continue;
-      const KeyHash key = bare[stored.index].hash;
-      const auto cell_at = [&](std::uint32_t position) { return reader.cell(stored.place, position); };
-      deleted.push_back({key, TH_TRY(values_of(key, cell_at))});
+      if (!version) deleted.push_back({hash, stored.version});
+      if (keeps_bare_keys) deleted.push_back(bare[stored.index]);
     }
     return {};
   };
@@ -296,10 +260,9 @@ Result<WriteOutcome> DeletedVersions::erase(rows::Table& table, Scope scope, con
     rows::RowReader reader(table.version());
     for (const rows::Place place : leaving) {
       const auto cell_at = [&](std::uint32_t position) { return reader.cell(place, position); };
-      if (shape.version) TH_TRY(bulk.add({TH_TRY(hash_of(cell_at)), TH_TRY(version_at(reader, place, shape.version))}));
-      if (!of_mirror) continue;
-      const KeyHash key = TH_TRY(bare_hash_of(cell_at));
-      TH_TRY(bulk.add({key, TH_TRY(values_of(key, cell_at))}));
+      const KeyHash hash = TH_TRY(hash_of(cell_at));
+      TH_TRY(bulk.add({hash, TH_TRY(version_at(reader, place, shape.version))}));
+      if (keeps_bare_keys) TH_TRY(bulk.add({TH_TRY(bare_hash_of(cell_at))}));
     }
     return {};
   };
@@ -314,11 +277,8 @@ Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope s
   rows::RowSet outdated;
   if ((!versions_decide && erased == ErasedRows::unknown) || empty()) return outdated;
   const bool come_back = erased == ErasedRows::come_back;
-  ValueHasher values_of(shape);
-  // Both wait for the end, since replicas may cut the rows into other slices.
-  std::vector<rows::Place> forgotten;
-  std::vector<Versioned> restated;
-  const auto screen = [&](const RowBatch& slice, std::uint32_t first) -> Result<> {
+  const auto mark = [&](const RowBatch& slice, std::uint32_t first) -> Result<> {
+    std::vector<rows::Place> forgotten;
     std::vector<std::optional<bool>> stays_out(slice.rows());
     if (shape.version) {
       const std::vector<Versioned> written = TH_TRY(versions_of(shape, scope, shape.schema.version_by, slice));
@@ -331,27 +291,17 @@ Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope s
     if (erased != ErasedRows::unknown) {
       const std::vector<Versioned> bare = TH_TRY(versions_of(shape, scope, {}, slice));
       for (const Found& deleted : TH_TRY(find_deletes(versions_, bare))) {
-        // A copy that reads its source otherwise leaves nothing to compare with, whether or not it is swapped in.
-        Versioned now = bare[deleted.index];
-        const std::span<const Value> row = slice.row(static_cast<std::uint32_t>(deleted.index));
-        if (erased == ErasedRows::come_back_if_changed)
-          now.version = TH_TRY(values_of(now.hash, [&](std::uint32_t position) { return row[position]; }));
-        const bool differs = now.version != deleted.version;
-        const bool has_changed =
-            differs && now.version && deleted.version && ValueHasher::are_comparable(*now.version, *deleted.version);
         std::optional<bool>& is_out = stays_out[deleted.index];
-        is_out = is_out.value_or(!come_back && !has_changed);
-        if (!*is_out || differs) forgotten.push_back(deleted.place);
-        if (*is_out && differs) restated.push_back(now);
+        is_out = is_out.value_or(!come_back);
+        if (!*is_out) forgotten.push_back(deleted.place);
       }
     }
     for (std::uint32_t index = 0; index < slice.rows(); ++index)
       if (stays_out[index] == true) outdated.add(first + index);
+    if (!forgotten.empty()) versions_.kill(std::move(forgotten));
     return {};
   };
-  TH_TRY(rows.for_each_slice(screen));
-  if (!forgotten.empty()) versions_.kill(std::move(forgotten));
-  TH_TRY(remember(versions_, restated, kForEver));
+  TH_TRY(rows.for_each_slice(mark));
   return outdated;
 }
 

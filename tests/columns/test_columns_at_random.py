@@ -17,7 +17,7 @@ from typing import Any
 import pytest
 from archives import now
 from conftest import StartCluster
-from fees import REUSE, SMALL_BLOCKS, Column, ask, drop, first_columns, refusal, rename, schema_of, time_of
+from fees import REUSE, SMALL_BLOCKS, Column, alter, ask, drop, first_columns, refusal, rename, schema_of, time_of
 from fees import services as services
 from harness import Cluster, Response
 from test_standby import await_current
@@ -274,9 +274,11 @@ class Run:
         self.keep([{**row, fresh.tag: self.value_of(fresh)} for row in model.rows.values()])
         (self.folder / "schema.json").write_text(json.dumps(model.schema()))
         (self.folder / "rows.json").write_text(self.body_of(list(model.rows.values())))
-        self.cluster.cli(
-            "load", "fees", self.folder / "rows.json", "--replace", "--schema", self.folder / "schema.json"
-        )
+        load = ("load", "fees", self.folder / "rows.json", "--replace", "--schema", self.folder / "schema.json")
+        if (first := self.cluster.cli(*load, check=False)).returncode != 0:
+            assert "--reuse-names" in first.stderr
+            alter(self.cluster, "fees", fresh.name, REUSE, type="int32").ok()
+            self.cluster.cli(*load)
         for key, body, _ in self.keyed[-1:]:
             assert self.post("rows", body, key).status in (400, 422)
         self.keyed.clear()

@@ -231,6 +231,18 @@ def test_an_old_writer_does_not_fill_the_column_that_took_its_name(cluster: Clus
     assert ask(cluster, f"select cents from {table}") == [{"cents": 5}]
 
 
+def test_a_new_schema_gives_no_old_writer_another_column(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, schema("k n total?"))
+    rename(cluster, table, "total", "cents").ok()
+    wanted, rows = schema("k n total? cents?"), [{"k": 1, "n": 1, "cents": 7}]
+    refused = replace(cluster, table, wanted, rows, tmp_path)
+    cluster.retrying("POST", f"/v1/tables/{table}/rows", [{"k": 2, "n": 1, "total": 5}]).ok()
+    assert ask(cluster, f"select cents from {table} where k = 2") == [{"cents": 5}]
+    assert (refused.returncode, "--reuse-names" in refused.stderr) == (1, True)
+    alter(cluster, table, "total", REUSE, type="int64").ok()
+    assert replace(cluster, table, wanted, rows, tmp_path).returncode == 0
+
+
 def test_a_name_is_reused_on_the_operators_word(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, schema("k n total? fee? old?"))
     for old, new in ("total", "cents"), ("cents", "total"), ("total", "cents"):

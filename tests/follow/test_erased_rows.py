@@ -1,5 +1,6 @@
 """A copy that starts by itself brings back no row that a client has deleted from a mirror."""
 
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -7,7 +8,7 @@ import pyarrow as pa
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from exports import table_rows
-from fees import alter, drop
+from fees import alter
 from harness import Cluster
 from pairs import NOTED, Pair
 from pairs import server as server
@@ -86,6 +87,7 @@ def test_a_row_that_is_inserted_after_a_truncation_comes(
         assert after(pair, follower, "vacuum full $") == [1, 2, 3]
 
 
+@pytest.mark.xfail(strict=True, reason="a copy of a Delta table does not know which rows its commits have changed")
 def test_a_delta_row_with_other_values_comes(cluster: Cluster, tmp_path: Path) -> None:
     table = create_with(cluster, v="string")
     write_deltalake(tmp_path, pa.table({"k": [1, 2], "id": [1, 2], "v": ["Ann", "Bob"]}))
@@ -96,64 +98,23 @@ def test_a_delta_row_with_other_values_comes(cluster: Cluster, tmp_path: Path) -
     assert ids(cluster, table) == [1, 2]
 
 
-@pytest.mark.parametrize("change", ["option", "added column", "dropped column"])
-def test_another_reading_of_a_delta_row_is_no_change(cluster: Cluster, tmp_path: Path, change: str) -> None:
-    table = create_with(cluster, v="string")
-    flags = ["--unknown-columns=ignore"]
-
-    def rewrite(value: str) -> list[int]:
-        rows = {"k": [1, 2, 3], "id": [1, 2, 3], "v": [value] * 3, "w": ["x"] * 3}
-        write_deltalake(tmp_path, pa.table(rows), mode="overwrite")
-        cluster.cli("load", table, tmp_path, *flags)
-        return ids(cluster, table)
-
-    rewrite("n/a")
-    erase(cluster, table, 2)
-    if change == "option":
-        alter(cluster, table, "v", nullable=True).ok()
-        rewrite("n/a")
-        flags.append("--null=n/a")
-    else:
-        (alter(cluster, table, "w", type="string") if change == "added column" else drop(cluster, table, "v")).ok()
-    cluster.retrying("POST", f"/v1/tables/{table}/deletions", [{"k": 3, "id": 3}]).ok()
-    assert [rewrite("n/a") for _ in range(3)] == [[1]] * 3
-    assert rewrite("Di") == ([1] if change == "dropped column" else [1, 2, 3])
-
-
 @pytest.mark.parametrize(
-    ("migration", "flags", "expected"),
-    [
-        ("update $ set note = 'new' where id = 2", [], [1, 2]),
-        ("alter table $ alter step type int8 using step + 1", [], [1]),
-        ("", ["--null=old"], [1]),
-    ],
-    ids=["update", "type", "option"],
+    "later",
+    [{"v": [Decimal("1.5")] * 2}, {"v": [Decimal("1.500")] * 2, "note": ["a", "b"]}],
+    ids=["dropped column", "other scale"],
 )
-def test_a_change_that_only_a_copy_sees_brings_its_row_back(
-    cluster: Cluster, server: Postgres, migration: str, flags: list[str], expected: list[int]
+def test_another_schema_of_a_delta_table_leaves_it_out(
+    cluster: Cluster, tmp_path: Path, later: dict[str, list[object]]
 ) -> None:
-    pair = Pair(cluster, server)
-    pair.run("insert into $ select n, n, 5, 'old' from generate_series(1, 3) n")
-    with pair.follow() as follower:
-        pair.await_equal(follower)
-    erase(cluster, pair.name, 2)
-    cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 3, "id": 3}]).ok()
-    pair.run(migration)
-    pair.run("vacuum full $")
-    with pair.follow(*flags) as follower:
-        assert [after(pair, follower, "vacuum full $") for _ in range(3)] == [expected] * 3
-
-
-@pytest.mark.xfail(strict=True, reason="a copy that reads its source otherwise cannot compare a row's values")
-def test_a_change_that_comes_with_a_migration_brings_its_row_back(cluster: Cluster, server: Postgres) -> None:
-    pair = Pair(cluster, server)
-    pair.run("insert into $ values (1, 1, 5, 'old')")
-    with pair.follow() as follower:
-        pair.await_equal(follower)
-    erase(cluster, pair.name, 1)
-    pair.run("update $ set note = 'new'; alter table $ alter step type int8")
-    with pair.follow() as follower:
-        assert after(pair, follower, "") == [1]
+    table = create_with(cluster, v="string")
+    alter(cluster, table, "note", type="string").ok()
+    keys = {"k": [1, 2], "id": [1, 2]}
+    write_deltalake(tmp_path, pa.table({**keys, "v": [Decimal("1.5")] * 2, "note": ["a", "b"]}))
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 2)
+    write_deltalake(tmp_path, pa.table({**keys, **later}), mode="overwrite", schema_mode="overwrite")
+    cluster.cli("load", table, tmp_path)
+    assert ids(cluster, table) == [1]
 
 
 def test_a_rewrite_of_a_delta_table_leaves_it_out(cluster: Cluster, tmp_path: Path) -> None:

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 from feeds import MOVING, NUMBERED, stored
+from fees import ask
 from folders import await_a_look, link, put, text_of
 from harness import Cluster
 from servers import following, rejects_in
@@ -121,3 +122,34 @@ def test_a_folder_needs_no_order_where_none_decides(cluster: Cluster, tmp_path: 
     put(tmp_path / "c.csv", text_of([(3, 1, 4)]), modified_s=30)
     cluster.cli("load", table, tmp_path, "--on-conflict=replace")
     assert stored(cluster, table) == [(1, 1, 2), (2, 1, 2), (3, 1, 4)]
+
+
+@pytest.mark.parametrize(
+    ("on_conflict", "files", "expected"),
+    [
+        ("replace", [("v", "1", 20), ("v", "2", 10), ("v", "3", 30)], (3, None)),
+        ("replace", [("v", "1\n1,2", 20), ("v", "2", 10)], (2, None)),
+        ("replace", [("v", "2\n1,1", 20), ("v", "2", 10)], None),
+        ("replace", [("v", "1", 20), ("w", "2", 10)], None),
+        ("update", [("v", "1", 20), ("w", "2", 10)], (1, 2)),
+        ("update", [("v", "1", 20), ("v,w", ",2", 10)], None),
+        ("update", [("v", "1", 20), ("v", "2", 10), ("w", "3", 30)], None),
+    ],
+    ids=["last file", "last row", "first row", "whole rows", "other columns", "null", "last file of another column"],
+)
+def test_a_folder_is_refused_only_if_the_orders_give_other_rows(
+    cluster: Cluster,
+    tmp_path: Path,
+    on_conflict: str,
+    files: list[tuple[str, str, int]],
+    expected: tuple[int, int | None] | None,
+) -> None:
+    columns = [{"name": name, "type": "int64", "nullable": name != "k"} for name in "kvw"]
+    table = create(cluster, {"columns": columns, "partition_by": "k", "primary_key": ["k"]})
+    for number, (names, values, modified_s) in enumerate(files):
+        put(tmp_path / f"{number}.csv", f"k,{names}\n1,{values}\n", modified_s=modified_s)
+    if expected is None:
+        assert "--order=times" in refusal(cluster, table, tmp_path, f"--on-conflict={on_conflict}")
+    else:
+        cluster.cli("load", table, tmp_path, f"--on-conflict={on_conflict}")
+        assert [(row["v"], row["w"]) for row in ask(cluster, f"select v, w from {table}")] == [expected]

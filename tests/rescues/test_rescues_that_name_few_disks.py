@@ -45,16 +45,14 @@ def test_one_lost_disk_beside_an_old_copy_closes_the_tables(
     shutil.copytree(tmp_path / "copy", cluster.data_dir(2), dirs_exist_ok=True)
     cluster.start(2)
     cluster.start(3)
-    if is_cut_short:  # Mostly after the groups have gone on, and before the catalog has a leader to record it.
+    if is_cut_short:  # Once the catalog has a leader again, and mostly before that has recorded the loss.
         eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice")
-        seen = len(cluster.log(2))
         command = [TALLYHOST, "declare-lost", "1", "--yes", "--keep-tokens", *as_operator(cluster, 2)]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
-            while first.poll() is None and "node 1 is suspected" not in cluster.log(2)[seen:]:
+            while first.poll() is None and cluster.request("GET", "/v1/tables", node=2).status != 200:
                 time.sleep(0.002)
-            time.sleep(0.07)
-            cluster.kill(2)
             first.kill()
+            cluster.kill(2)
         cluster.start(2)
     declare(cluster, 1)
     assert "source open" in load(cluster, tmp_path)

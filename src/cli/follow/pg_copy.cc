@@ -48,7 +48,6 @@ class Copy {
     TH_TRY(session_.table.check_publication(connection_, mirror_.publication));
     mirror_.catalog = PgCatalogHash::of(look, stage_.table().schema(), columns);
     mirror_.server_start = look.server_start;
-    mirror_.options_hash.set(stage_.table().level(), stage_.options().hash_of_reading());
 
     FeedState state = stage_.state();
     state.positions = {FeedPosition()};
@@ -56,8 +55,7 @@ class Copy {
     TH_TRY(stage_.save(std::move(state)));
     // Each key comes once, so versions only keep out the rows that were deleted here.
     const bool leaves_out_erased = earlier_ != nullptr && !TH_TRY(has_only_new_rows(look, columns));
-    if (leaves_out_erased)
-      stage_.set_erased_rows(mirror_.reads_like(*earlier_) ? ErasedRows::come_back_if_changed : ErasedRows::stay_out);
+    if (leaves_out_erased) stage_.set_erased_rows(ErasedRows::stay_out);
     ChangeSink sink(stage_, /*by_version=*/leaves_out_erased, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
     });

@@ -41,11 +41,6 @@ struct PgPastColumns {
 struct PgMirror {
   // Whether a table at this position has all of each transaction that it may have a part of.
   bool is_whole_at(Lsn position) const { return position >= witness.least_log_end(); }
-  // Whether the two make the same values of a row that the source has not changed.
-  bool reads_like(const PgMirror& other) const {
-    return *options_hash != 0 && options_hash == other.options_hash && catalog.numbers == other.catalog.numbers &&
-           catalog.columns_hash == other.catalog.columns_hash;
-  }
 
   std::string slot;
   std::string publication;  // The slot's own has its name.
@@ -55,8 +50,7 @@ struct PgMirror {
   std::string server_start;  // Of the last server that has proved to have all that the table has.
   bool has_gone_back = false;
   PgRowCount count;
-  Since<4, std::uint64_t> options_hash;  // Of those by which all stored rows were read, or zero.
-  Since<4, PgPastColumns> past;          // Empty if the note has no room for them.
+  Since<4, PgPastColumns> past;  // Empty if the note has no room for them.
 };
 
 struct PgFeed {

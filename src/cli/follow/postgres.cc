@@ -149,7 +149,6 @@ class Postgres {
   // completed first, if that can be done.
   Result<> stream(const PgSession& session, PgMirror& mirror) {
     TH_TRY(session.slots.drop_others(mirror.slot));
-    if (*mirror.options_hash != options_.hash_of_reading()) mirror.options_hash = {};
     const auto watch_to = [&](PgWatch::Aim aim) {
       return PgWatch::open(options_.place, session.table, follower_.table().schema(), mirror, aim);
     };

@@ -153,10 +153,7 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   DeltaUpdate update;
   update.root_ = root;
   update.step_ = *step;
-  if (facts.held && update.is_copy()) {
-    const bool is_alike = facts.reads_alike && found.front().options.contains(kColumnsOption);
-    update.erased_ = is_alike ? ErasedRows::come_back_if_changed : ErasedRows::stay_out;
-  }
+  if (facts.held && update.is_copy()) update.erased_ = ErasedRows::stay_out;
   if (*step == DeltaStep::copy && facts.lacks_commits)
     update.least_rows_ = TH_TRY(table.count_rows(client, UINT64_MAX));
   update.position_ = {snapshot.table_id, snapshot.version, TH_TRY(hash_of_commit(root, snapshot.version))};

@@ -62,7 +62,8 @@ Result<std::vector<NamedFile>> check_all(Client& client, const RemoteTable& tabl
     if (named.file.skips_a_line())
       fmt::print(stderr, "{}: its last line has no line end, and is left out\n", title_of(named.file.path()));
   }
-  for (const std::string& folder : loading.unordered_folders) TH_TRY(check_one_order(table.schema(), folder, files));
+  for (const std::string& folder : loading.unordered_folders)
+    TH_TRY(check_one_order(table.schema(), folder, files, loading.choices.on_conflict == "update"));
   return files;
 }
 

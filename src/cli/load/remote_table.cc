@@ -119,8 +119,7 @@ HttpRequest RemoteTable::request(const char* method, std::string_view path) cons
   if (version_) request.headers.emplace_back("tallyhost-table-version", *version_);
   request.headers.emplace_back(kLossesHeader, std::to_string(losses_));
   if (!writer_.empty()) request.headers.emplace_back(kWriterHeader, std::to_string(hash_of_source_name(writer_)));
-  if (erased_ != ErasedRows::come_back)
-    request.headers.emplace_back(kUnaskedCopyHeader, erased_ == ErasedRows::come_back_if_changed ? kReadAlike : "1");
+  if (erased_ == ErasedRows::stay_out) request.headers.emplace_back(kUnaskedCopyHeader, "1");
   return request;
 }
 

@@ -78,6 +78,20 @@ Result<> check_writers_go_on(const ReadingChange& change) {
       describe({.taken_name = change.taken_name}), change.taken_from);
 }
 
+Result<> check_writers_go_on(const Schema& now, const Schema& replacement) {
+  for (const Column& column : replacement.columns) {
+    if (column.is_hole() || now.find(column.name) != nullptr) continue;
+    for (const Column& other : replacement.columns) {
+      if (other.is_hole() || other.id == column.id || !has_had_name(other, column.name)) continue;
+      return fail(Code::conflict, "breaks_writer",
+                  "{} would let writers and files that still use it for '{}' fill the wrong column. Choose another "
+                  "name, or once none does, first add that column with `tallyhost table put --reuse-names`",
+                  describe({.taken_name = column.name}), other.name);
+    }
+  }
+  return {};
+}
+
 Result<> check_unrecorded_files(const ReadingChange& change, const std::string& table) {
   if (change.dropped.empty() && change.taken_name.empty()) return {};
   return fail(Code::conflict, "breaks_record",

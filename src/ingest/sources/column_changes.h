@@ -28,6 +28,8 @@ struct ReadingChange {
 Result<> check_source_goes_on(const ReadingChange& change, const std::string& table, const SourceRecord& source);
 // A request does not say by which names it goes, so only the operator knows whether any writer still uses the old one.
 Result<> check_writers_go_on(const ReadingChange& change);
+// Likewise for the schema of a replacement, whose columns go by their names and may have other ids.
+Result<> check_writers_go_on(const Schema& now, const Schema& replacement);
 // For a table without a key that has files of which there is no record yet. See TableInfo::keeps_sources.
 Result<> check_unrecorded_files(const ReadingChange& change, const std::string& table);
 
