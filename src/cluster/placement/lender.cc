@@ -31,6 +31,8 @@ constexpr int kMostPatience = 8;
 constexpr double kMostShares = 2;
 // For a host that waits for its disk already. With more, what calls read left the page cache of a true host.
 constexpr double kMostSharesFromDisk = 1.5;
+constexpr std::size_t kFewToLendTogether = 8;
+constexpr double kClearGain = 0.1;  // Of a host's time.
 constexpr std::size_t kRecallsForAShare = 4;
 
 constexpr double kOftenStopped = 0.2;        // Of the time.
@@ -104,7 +106,7 @@ void Lender::look(Instant due) {
   const bool has_settled = now >= settled_at_ && (now >= cached_at_ || !strain_.waits_for_the_disk());
   if (may_lend() && strain_.exceeds(tolerated_wait())) {
     if ((has_settled && now >= next_loan_at_) || strain_.is_often_stopped()) seek_borrowers();
-  } else if (may_lend() && strain_.is_robbed(tolerated_wait() / 3) && has_settled &&
+  } else if (may_lend() && strain_.is_robbed() && strain_.is_nearly_full(tolerated_wait() / 3) && has_settled &&
              now >= std::max(next_loan_at_, settled_at_) + Strain::kMemory) {
     seek_borrowers();
   } else if (now >= next_offer_at_ && !reclaimer_.lent().empty()) {
@@ -223,11 +225,14 @@ void Lender::seek_borrowers() {
       questions[node].groups.push_back(group);
     }
   }
-  ask(questions,
-      [this, led = std::move(led), need = Need{strain_.wait(), strain_.excess()}](std::map<NodeId, Room> rooms) {
-        next_loan_at_ = std::max(next_loan_at_, context_.env.loop.now() + kBetweenLoans);
-        lend(choose_loans(need, led, std::move(rooms)));
-      });
+  Need need{strain_.wait(), strain_.excess()};
+  // It would pay for the change at its slow pace, just when it has a queue, and still be late with what it kept.
+  if (strain_.is_robbed() && led.size() <= kFewToLendTogether) need.excess = 1;
+  if (!strain_.exceeds(tolerated_wait())) need.busiest_taker = strain_.calls() - kClearGain;
+  ask(questions, [this, led = std::move(led), need](std::map<NodeId, Room> rooms) {
+    next_loan_at_ = std::max(next_loan_at_, context_.env.loop.now() + kBetweenLoans);
+    lend(choose_loans(need, led, std::move(rooms)));
+  });
 }
 
 void Lender::lend(const std::map<GroupId, NodeId>& loans) {

@@ -224,16 +224,17 @@ TEST_F(Lending, ABorrowerThatIsRobbedLendsOnceItHasSettled) {
   EXPECT_LE(partitions_led_by(borrower), 3);
 }
 
-TEST_F(Lending, AHostThatIsRobbedInShortSlicesLendsBeforeItsQueueIsLong) {
+TEST_F(Lending, AHostThatIsRobbedInShortSlicesLendsAllBeforeItsQueueIsLong) {
+  usual_busy = 0.25;
   start();
-  hosts[kSlow].slowness = 1.8;
+  hosts[kSlow].slowness = 3.6;
   hosts[kSlow].least_queue = 30ms;
   EXPECT_EQ(hand_overs_in(6s), 0);
   for (int slice = 0; slice < 200; ++slice) {
     stop_slow_host(bed.world.random().between(4ms, 12ms));
     bed.world.run_for(bed.world.random().between(6ms, 18ms));
   }
-  EXPECT_LT(partitions_led_by(kSlow), 4);
+  EXPECT_EQ(partitions_led_by(kSlow), 0);
 }
 
 TEST_F(Lending, AHostWithRoomBorrowsMoreThanHalfAShare) {

@@ -38,7 +38,7 @@ std::map<GroupId, NodeId> choose_loans(Need need, const std::vector<Led>& led, s
         const bool is_home = follower == one.home;
         const double busy = room->second.busy + (is_home ? 1 : kPriceAway) * one.weight * room->second.for_one_more;
         const std::tuple choice(!is_home || busy > kBusiestAfterARecall, busy, &one, follower);
-        if (busy <= kBusiestAfter && (!best || choice < *best)) best = choice;
+        if (busy <= std::min(kBusiestAfter, need.busiest_taker) && (!best || choice < *best)) best = choice;
       }
     }
     if (!best) break;

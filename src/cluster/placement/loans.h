@@ -22,6 +22,7 @@ struct Led {
 struct Need {
   Duration wait;
   double excess = 0;
+  double busiest_taker = 1;  // After the loan. A host without a long queue lends only to one that stays less busy.
 };
 
 // Which leaders a host hands over now, and to whom: its excess and a little more, to the followers that are then least

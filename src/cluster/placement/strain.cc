@@ -13,6 +13,7 @@ constexpr int kLongQueue = 2;
 constexpr std::size_t kWindowsInASecond = 5;
 constexpr double kLongStopped = 0.25;  // Of a window.
 constexpr double kStarved = 0.15;      // Of all that are kept.
+constexpr double kNearlyFull = 0.75;   // Of a window.
 // So a partition that is too much for any host is passed on seldom.
 constexpr Duration kPaceIsRemembered = 30s;
 
@@ -65,10 +66,14 @@ bool Strain::exceeds(Duration wait) const {
   return grows || is_often_stopped() || std::ranges::all_of(windows_ | std::views::take(kWindowsInASecond), is_long);
 }
 
-bool Strain::is_robbed(Duration wait) const {
+bool Strain::is_robbed() const {
   const Window kept = last(kKeptWindows);
-  const auto long_windows = std::ranges::count_if(windows_, [wait](const Window& one) { return one.wait() > wait; });
-  return 2 * static_cast<std::size_t>(long_windows) > kKeptWindows && kept.late > kept.looks * kUsualLateness / 2;
+  return kept.late > kept.looks * kUsualLateness / 2;
+}
+
+bool Strain::is_nearly_full(Duration wait) const {
+  const auto is_tight = [wait](const Window& one) { return one.wait() > wait || one.calls > kNearlyFull * one.span; };
+  return 2 * static_cast<std::size_t>(std::ranges::count_if(windows_, is_tight)) > kKeptWindows;
 }
 
 std::size_t Strain::stopped_windows() const {

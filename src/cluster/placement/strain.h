@@ -34,10 +34,12 @@ class Strain {
   // Whether orders have waited longer than `wait` for a second, or that wait is growing fast, or the machine is often
   // stopped. One stop or one long scan is over by the time that it is seen, and so is not enough.
   bool exceeds(Duration wait) const;
-  // Whether, for most of its memory, orders have waited longer than `wait` and timers have been late too. Other tenants
-  // often take half of a core in slices too short to count as stops. Such a host is the last in most calls, and the
-  // next burst gives it a long queue.
-  bool is_robbed(Duration wait) const;
+  // Other tenants often take half of a core in slices too short to count as stops, which only leave timers a little
+  // late.
+  bool is_robbed() const;
+  // Whether, for most of its memory, orders have waited longer than `wait` or have left little time. Such a host is the
+  // last in most calls, and the next burst gives it a long queue.
+  bool is_nearly_full(Duration wait) const;
   // About the part of its work that the host should be rid of, if it is any. A queue grows by what cannot be done, and
   // stops hold up a single partition as much as many.
   double excess() const;
