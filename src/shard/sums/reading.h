@@ -31,8 +31,6 @@ class Reading final : RowSource, EmitSink {
 
   bool has_tops() const { return tops_.has_value(); }
   Result<Cost> plan();
-  // Those that it has read again for the open buckets of its tops, or meant to.
-  std::uint64_t opened_rows() const { return opened_rows_; }
   // After plan(), by shard.
   std::span<const WindowPlan> plans() const { return plans_; }
   // After plan(): whether it has tallies with so many keys that it takes milliseconds.
@@ -108,7 +106,6 @@ class Reading final : RowSource, EmitSink {
   std::optional<Edges::Tag> fed_;  // That of the rows which the cells hold.
   PeakCells* searched_ = nullptr;  // If set, only the peaks of rows count, and go here.
   bool is_opening_ = false;        // If so, rows count only for the open buckets of tops.
-  std::uint64_t opened_rows_ = 0;
   SumCells sums_;
   SumCells removed_;  // Beside large sums, the records of dead rows.
   SeenPeaks peaks_;

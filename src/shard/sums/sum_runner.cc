@@ -183,11 +183,6 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   const std::uint64_t family = stored_family_id(*item, layout.get());
   const bool is_large = std::ranges::any_of(covers, [&](const auto& it) { return it->index->large.contains(family); });
   const bool is_coarse = covers[0]->index->coarse.contains(family);
-  const auto end = [&](Reading& reading, const KeptWindows::Place& place, std::unique_ptr<KeptWindow> kept) {
-    Result<Verdict> verdict = conclude_and_keep(reading, place, std::move(kept));
-    if (is_coarse && reading.opened_rows() > env_.limits.block_rows && misses.empty()) note_opened(setup, subject);
-    return verdict;
-  };
 
   KeptWindows& windows = shelf_.windows();
   const bool keeps = windows.is_on() && !is_large;
@@ -201,7 +196,7 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
       moves_.Increment();
       count(/*lacked=*/false);
       kept->is_proven |= !misses.is_retry();
-      return end(reading, place, std::move(kept));
+      return conclude_and_keep(reading, place, std::move(kept));
     }
     if (moved == Reading::Moved::not_now) windows.put(place, std::move(kept));
     if (!misses.empty()) return Again::after_the_disk;
@@ -228,7 +223,7 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
   if (!TH_TRY(reading.add_up())) return Again::after_the_disk;
   if (!lacks && !is_large) note_edges(setup, subject.key.filters, reading.plans(), is_coarse);
-  return end(reading, place, keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
+  return conclude_and_keep(reading, place, keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
 }
 
 std::shared_ptr<TableSums> SumRunner::sums_of(const Setup& setup, std::size_t shard) {
@@ -245,17 +240,6 @@ void SumRunner::note_edges(const Setup& setup, const Digest& filters, std::span<
     for (const WindowPlan::Edge& edge : plans[shard].edges) {
       const rows::BlockSummary& block = edge.block->summary();
       if (edge.rows.size() > least_rows) sums->cuts().note({block.sum, filters}, edge.rows.size(), block.rows);
-    }
-  }
-}
-
-// A coarse family has no extracts, so to open a bucket reads all blocks of the window.
-void SumRunner::note_opened(const Setup& setup, const Subject& subject) {
-  for (std::size_t shard = 0; shard < setup.shards.size(); ++shard) {
-    const std::shared_ptr<TableSums> sums = sums_of(setup, shard);
-    for (const rows::Segment& block : setup.shards[shard].version->find(setup.job.inputs[0].table)->layout->segments) {
-      if (block.order.overlaps(subject.window))
-        sums->cuts().note({block.block->summary().sum, subject.key.filters}, block.rows, block.rows);
     }
   }
 }

@@ -62,7 +62,6 @@ class SumRunner {
                                     std::unique_ptr<KeptWindow> kept);
   std::shared_ptr<TableSums> sums_of(const Setup& setup, std::size_t shard);
   void note_edges(const Setup& setup, const Digest& filters, std::span<const WindowPlan> plans, bool is_coarse);
-  void note_opened(const Setup& setup, const Subject& subject);
   void conclude(std::unique_ptr<Pending> pending, Verdict verdict);
   void scan_or_wait(std::unique_ptr<Pending> pending);
   void submit_after(Duration pause, std::unique_ptr<Pending> pending);
