@@ -227,7 +227,10 @@ void Keeper::compose() {
       Families::of(*menus_.menu(), demand_.wanted_large(), *cluster_.catalog(), artifacts_, env_.limits));
   // A step would take the stored sums of the missing families for leftovers.
   if (!families_ && families->awaits_loading && env_.loop.now() < started_ + env_.limits.sums_patience) return;
-  if (families_) families->hold_coarse(*families_, std::bind_front(&Keeper::is_made, this), is_calm());
+  if (families_) {
+    families->stay_fine(*families_);
+    families->hold_coarse(*families_, std::bind_front(&Keeper::is_made, this), is_calm());
+  }
   composing_ = true;
   scheduler_.submit(kKeeperFlow, {}, Scheduler::Place::front,
                     [this, &loop = env_.loop, families, began = env_.loop.now()]() mutable {

@@ -46,6 +46,20 @@ void Families::hold_coarse(const Families& earlier, absl::FunctionRef<bool(Table
   }
 }
 
+void Families::stay_fine(const Families& earlier) {
+  for (const auto& [id, before] : earlier.tables) {
+    if (!tables.contains(id)) continue;
+    std::set<SumsKey> were_fine;
+    for (const Family& family : before.families) {
+      if (!family.is_coarse) were_fine.insert(family.item->key);
+    }
+    std::vector<Family>& families = tables.at(id).families;
+    const std::ptrdiff_t places = std::ranges::count(families, false, &Family::is_coarse);
+    for (Family& family : std::views::take(families, places + places / 3))
+      family.is_coarse &= !were_fine.contains(family.item->key);
+  }
+}
+
 bool Families::has_the_sums_of(const Families& other) const {
   const auto signature = [](const auto& table) { return table.second.signature; };
   return std::ranges::equal(tables, other.tables, {}, signature, signature);

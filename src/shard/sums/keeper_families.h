@@ -29,6 +29,9 @@ struct Families {
   // table that `is_made`, the new filter of an earlier function starts coarse. Each family that becomes fine then costs
   // a pass, and thresholds are edited in a row. So none does unless the menu `is_calm`.
   void hold_coarse(const Families& earlier, absl::FunctionRef<bool(TableId)> is_made, bool is_calm);
+  // Before that. Items near the menu's last fine place pass it again and again, and each return would cost a pass. So a
+  // fine family stays so until it is a third further down.
+  void stay_fine(const Families& earlier);
   bool has_the_sums_of(const Families& other) const;
 
   Menu::Edition edition;

@@ -34,5 +34,17 @@ TEST(Families, ANewFilterOfAMadeTableIsCoarseUntilTheMenuIsCalm) {
   EXPECT_FALSE(all.holds_coarse);
 }
 
+TEST(Families, AFineFamilyStaysSoUntilItIsFarDownTheMenu) {
+  const auto with_three_fine = [](Families all) {
+    for (Family& family : all.tables.at(TableId(1)).families | std::views::drop(3)) family.is_coarse = true;
+    return all;
+  };
+  const Families earlier = with_three_fine(listed({"a0", "a1", "a2", "a3", "a4"}));
+  Families later = with_three_fine(listed({"a0", "a3", "a4", "a1", "a2"}));
+  later.stay_fine(earlier);
+  EXPECT_FALSE(later.tables.at(TableId(1)).families[3].is_coarse);
+  EXPECT_TRUE(later.tables.at(TableId(1)).families[4].is_coarse);
+}
+
 }  // namespace
 }  // namespace th::sums

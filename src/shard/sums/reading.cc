@@ -291,8 +291,7 @@ Result<> Reading::read_open_buckets() {
     TH_PROBE("sums.top_opened");
     const WindowPlan plan = TH_TRY(plan_shard(shard, &WindowPlan::with_extracts));
     TH_TRY(add_edges(shard, plan));
-    if (edges_.listed_rows() > kDearRows)
-      return fail(Code::budget, kTooManyToOpen, "a scan has all the workers");
+    if (edges_.listed_rows() > kDearRows) return fail(Code::budget, kTooManyToOpen, "a scan has all the workers");
     for (const WindowPlan::Span& span : plan.spans) {
       TH_PROBE("sums.extract_read");
       const SeriesReader::Piece extract = TH_TRY(reader_->extract(*span.series));

@@ -50,6 +50,18 @@ std::uint64_t rows_of_unmade_stretches(std::span<const Part> parts, std::uint64_
   return rows;
 }
 
+// To look up the keys of their large series takes as long as to scan so many rows.
+std::uint64_t rows_for_legends(std::span<const WindowPlan> plans) {
+  constexpr std::uint64_t kBytesForARow = 3;
+  std::uint64_t bytes = 0;
+  for (const WindowPlan& plan : plans) {
+    if (!plan.is_large) continue;
+    for (const WindowPlan::Span& span : plan.spans)
+      bytes += span.series->place.is_large ? span.series->place.legend_bytes : 0;
+  }
+  return bytes / kBytesForARow;
+}
+
 // The newest that all partitions have completed, or else the newest.
 std::shared_ptr<const TopLayout> choose_layout(std::span<const std::shared_ptr<const TopLayout>> layouts,
                                                const MenuItem& item,
@@ -215,15 +227,17 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
                      (!is_coarse || cost.scanned_rows > 2 * env_.limits.block_rows * tables.size());
   count(lacks);
   if (lacks && must_take_turns(cost.scanned_rows)) return Again::after_the_making;
+  if (!lacks && !is_large && !std::exchange(pending.has_noted_edges, true))
+    note_edges(setup, subject.key.filters, reading.plans(), is_coarse);
   // A scan has all the workers, and adds large tallies up faster.
   const std::uint64_t few_rows = reading.has_tops() ? kDearRows : env_.limits.block_rows / 8 * tables.size();
   if (setup.may_run_on && (reading.is_large() || (is_large && cost.scanned_rows > few_rows)))
     return Again::as_a_running_tally;
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
-  if (cost.scanned_rows > kDearRows && !setup.dear) return Again::as_dear;
+  if (cost.scanned_rows + rows_for_legends(reading.plans()) > kDearRows && !setup.dear) return Again::as_dear;
   if (!TH_TRY(reading.add_up())) return Again::after_the_disk;
-  if (!lacks && !is_large) note_edges(setup, subject.key.filters, reading.plans(), is_coarse);
-  return conclude_and_keep(reading, place, keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
+  return conclude_and_keep(reading, place,
+                           keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
 }
 
 std::shared_ptr<TableSums> SumRunner::sums_of(const Setup& setup, std::size_t shard) {

@@ -43,6 +43,7 @@ class SumRunner {
     Fallback fallback;
     bool is_counted = false;
     bool has_tried_shortcut = false;
+    bool has_noted_edges = false;
     int parkings = 0;
     bool may_scan = false;  // The blocks whose sums are being made.
     MakingQueue::Wait wait;
