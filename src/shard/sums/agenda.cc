@@ -39,19 +39,22 @@ Agenda::Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const
     std::vector<std::uint64_t> names(blocks.size());
     std::ranges::transform(blocks, names.begin(), name_of);
     stretches.push_back(add_above(Level::stretch, std::move(names)));
+    entries_.back().is_recent = 4 * (stretches.size() - 1) <= grouped.stretches.size();
     for (Entry& block : std::span(entries_).last(blocks.size() + 1).first(blocks.size()))
       block.stretch = stretches.back();
   }
   if (stretches.size() > 1) add_above(Level::crown, {stretches.rbegin(), stretches.rend()});
 }
 
-void Agenda::resume_at(std::uint64_t stretch) {
-  const auto is_stretch = [](const Entry& entry) { return entry.level == Level::stretch; };
+void Agenda::resume_at(std::uint64_t stretch, bool keeps_recent_first) {
+  const auto goes_round = [=](const Entry& entry) {
+    return entry.level == Level::stretch && !(keeps_recent_first && entry.is_recent);
+  };
   const auto blocks_of = [](auto entry) { return entry - std::ssize(entry->members); };
   const auto found = std::ranges::find(entries_, stretch, &Entry::name);
-  if (found == entries_.end() || !is_stretch(*found)) return;
-  std::rotate(blocks_of(std::ranges::find_if(entries_, is_stretch)), blocks_of(found),
-              std::find_if(entries_.rbegin(), entries_.rend(), is_stretch).base());
+  if (found == entries_.end() || !goes_round(*found)) return;
+  std::rotate(blocks_of(std::ranges::find_if(entries_, goes_round)), blocks_of(found),
+              std::find_if(entries_.rbegin(), entries_.rend(), goes_round).base());
 }
 
 void Agenda::add_large() {

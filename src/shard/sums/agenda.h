@@ -21,6 +21,7 @@ class Agenda {
     std::uint64_t stretch = 0;  // The name of a block's, if it is in one.
     bool in_memory = false;     // It is too small or short-lived for a file.
     bool is_apart = false;      // A block that is in no stretch.
+    bool is_recent = false;     // A stretch of the newest quarter, in which most windows lie.
     bool is_large = false;      // A stretch for the second time, for its large series.
   };
 
@@ -28,8 +29,8 @@ class Agenda {
   Agenda(const rows::Layout& layout, std::span<const std::shared_ptr<const rows::Block>> removed,
          std::uint32_t block_rows, bool with_small);
 
-  // Puts the stretches before that one after the oldest, if it has that one.
-  void resume_at(std::uint64_t stretch);
+  // Puts the stretches before that one after the oldest, if it has that one. The `is_recent` ones may stay in front.
+  void resume_at(std::uint64_t stretch, bool keeps_recent_first);
   // After that. A large series takes as long to make as all the usual ones of its stretch, so those come first.
   void add_large();
 

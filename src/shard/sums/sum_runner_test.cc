@@ -521,6 +521,18 @@ TEST(SumRunner, ANewFilterIsMadeBeforeTheStepsOfAnEarlierOne) {
   EXPECT_GT(index()->at(Index::Level::block).size(), blocks);
 }
 
+TEST(SumRunner, AFilterThatJoinsAPassHasItsRecentSumsFirst) {
+  SummingHost host(1, 256);
+  host.load(24'000, 0);
+  host.list(job_for("/totals", R"(,"least":9)"), /*is_coarse=*/true);
+  const int steps_of_a_pass = host.keep() / kPartitions;
+  host.list(job_for("/totals", R"(,"least":7)"), /*is_coarse=*/true);
+  host.keep(steps_of_a_pass / 2);
+  host.list(job_for("/totals", R"(,"least":5)"), /*is_coarse=*/true);
+  host.keep(steps_of_a_pass / 3);
+  EXPECT_TRUE(host.expect_same(job_for("/totals", window(host.clock() * 7 / 8, host.clock()) + R"(,"least":5)")));
+}
+
 TEST(SumRunner, ATopInACompositeOrderIsSummedWhole) {
   SummingHost host(1, 256);
   host.load(6000, 0);

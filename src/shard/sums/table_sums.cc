@@ -22,6 +22,8 @@ constexpr std::string_view kSuffix = ".sums";
 constexpr std::size_t kMostFamiliesAtOnce = 128;
 // A step's own work is a fifth of a pass over a block for one filter, so it takes several.
 constexpr std::size_t kPassingSeriesOfAStep = 16;
+// With more that are incomplete, they come so often that the older stretches would never have their turn.
+constexpr std::size_t kMostNewFamiliesWithRecentFirst = 64;
 // A restart loses the making of at most this many nodes.
 constexpr std::uint32_t kMostUnsaved = 128;
 constexpr std::size_t kMostCachedFiles = 64;
@@ -193,11 +195,12 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   if (std::exchange(state_, state) != state) {
     start_over();
     note_coarse(recipes);
+    keeps_recent_first_ = recipes.size() <= index()->complete.size() + kMostNewFamiliesWithRecentFirst;
   }
   if (is_done_ && !cuts_.has_wanted() && (!put_off_until_ || (env_.loop.now() < *put_off_until_ && !wish.purges)))
     return Progress{true};
   Agenda agenda(*version.layout, delta->removed(), env_.limits.block_rows, wish.is_led);
-  agenda.resume_at(resumed_at_);
+  agenda.resume_at(resumed_at_, keeps_recent_first_);
   if (has_quick_) agenda.add_large();
   const Result<Progress> progress = take_step(agenda, recipes, *version.layout, wish);
   if (!progress) start_over();
@@ -357,7 +360,7 @@ Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> rec
     above.members.push_back(known->find(entry.level == Level::crown ? Level::stretch : Level::block, name));
   if (entry.level == Level::stretch) above.layout = &layout;
   if (above.layout != nullptr && std::ranges::any_of(recipes, &Recipe::is_coarse)) {
-    last_stretch_ = entry.name;
+    if (!keeps_recent_first_ || !entry.is_recent) last_stretch_ = entry.name;
     const std::size_t most_blocks = std::max<std::size_t>(kPassingSeriesOfAStep / recipes.size(), 1);
     std::size_t blocks = 0;
     while (blocks < most_blocks &&

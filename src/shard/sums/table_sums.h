@@ -139,6 +139,7 @@ class TableSums {
   // A long menu gains items all the time, so its making goes round and does not start from the newest stretch again.
   std::uint64_t resumed_at_ = 0;
   std::uint64_t last_stretch_ = 0;
+  bool keeps_recent_first_ = false;
   PassingBlocks passing_;
   std::optional<Instant> put_off_until_;
   Instant crown_rests_until_;
