@@ -50,6 +50,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [large-tallies.md](large-tallies.md) | stored sums for flat tops and other rankings that no bound proves | Current |
 | [variants-on-sums.md](variants-on-sums.md) | every variant on stored sums: the busiest partition, strings, 500 filters and edits | Current |
 | [cold-hosts.md](cold-hosts.md) | what a host without sums or key files spends, and large series on demand | Current |
+| [edited-filters.md](edited-filters.md) | coarse sums first for a new filter, steps where windows end, and what keeps reports late | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
 | [opened-buckets.md](opened-buckets.md) | opened keys that stay with a window, and guesses that spare a top its second run | Current |
