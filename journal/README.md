@@ -158,10 +158,11 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [crash-loops.md](crash-loops.md) | wide writes, results that fill the disk, and new addresses | Current |
 | [formation.md](formation.md) | forming and joining without ever making a second cluster | Current |
 | [balance.md](balance.md) | choosing leaders by load, resizing without misses, and cold starts | Current, but for measured load: see [lending.md](lending.md) |
-| [lending.md](lending.md) | slow hosts hand their leaders over, what thrashed on real machines, and faults at the peak | Current |
+| [lending.md](lending.md) | slow hosts hand their leaders over, what thrashed on real machines, and faults at the peak | Current, but for the bounds: see [six-peers.md](six-peers.md) |
+| [six-peers.md](six-peers.md) | peers from all over the fleet, who may borrow, and chains of loans on real machines | Current |
 | [steady-cost.md](steady-cost.md) | what a partition weighs with stored sums, which calls teach the balancer, and successors for a lost zone | Current, but for what teaches the balancer: see [lending.md](lending.md) |
 | [resizing.md](resizing.md) | why one-core hosts missed calls while a cluster grew and shrank | Current, but for slices: see [steady-cost.md](steady-cost.md) |
-| [placement.md](placement.md) | where replicas and leaders go | Current |
+| [placement.md](placement.md) | where replicas and leaders go | Current, but for new clusters of 20 hosts or more: see [six-peers.md](six-peers.md) |
 | [archive.md](archive.md) | one cut through all logs, and restoring to a time | Current, but for dates and copied clusters: see [undated-stretches.md](undated-stretches.md), [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) |
 | [undated-stretches.md](undated-stretches.md) | refusing times on which too few clocks agreed | Current |
 | [adopted-folders-and-the-archive.md](adopted-folders-and-the-archive.md) | keeping a copied cluster out of the original's archive | Current |

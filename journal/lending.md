@@ -54,7 +54,7 @@ Our wrong guess was that a hand-over is nearly free because followers have the s
 | A host that is making sums borrows nothing | Those were the dozen worst |
 | A borrower stops at 1.5 shares. This came with the first rule | With over six partitions, what calls read left a host's page cache |
 
-The calm rule ended the thrashing on the 300, but **not the misses.** In short runs behind six gateways, with three robbed hosts drained, 96-100% of 300 calls/s were on time, 96-99% of 500, 74-86% of 1,000 and 43% of the peak. These were seen too late to mend and measure:
+The calm rule ended the thrashing on the 300, but **not the misses.** In short runs behind six gateways, with three robbed hosts drained, 96-100% of 300 calls/s were on time, 96-99% of 500, 74-86% of 1,000 and 43% of the peak. These were seen too late to mend and measure, and [a later change](six-peers.md) took up most of them:
 
 | Seen | What we would try |
 |---|---|

@@ -125,6 +125,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Loading again with the option that a refusal names doubles the rows that were stored](advised-option-doubles-rows.md)
 - [After the advised `skip`, the later row of a key stays](advised-skip-keeps-later-row.md)
 - [An aggregate of outer columns ran in the subquery](aggregate-of-outer-columns.md)
+- [All nodes asked all others for a report at one moment, every hour](all-nodes-ask-for-a-report-at-once.md)
 - [No row of a table expired while its alteration waited for one partition](alteration-stops-expiry.md)
 - [Once a new column takes a renamed one's name, old writers fill the new one](an-old-writer-fills-a-reused-name.md)
 - [A zone that no record keeps doubles rows if it is left out](an-unrecorded-zone-is-left-out.md)
@@ -1011,6 +1012,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A standby tells PostgreSQL's clients that it is a primary](standby-passes-for-the-primary.md)
 - [A standby on a slow link reads the same segments for ever, and a fast one passes its memory](standby-reads-the-same-segments-for-ever.md)
 - [`--if-changed=rotated` doubled a corrected file](standing-option-doubles-a-file.md)
+- [Hosts that are all starved pass their leaders around, and a host that was away gets them back late](starved-hosts-pass-leaders-around.md)
 - [One statement read one partition at two moments](statement-reads-two-moments.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [`status` called a plain archive encrypted](status-calls-a-plain-archive-encrypted.md)
