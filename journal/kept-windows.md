@@ -67,6 +67,9 @@ The seeded comparison with scans fails with each of six faults that we planted: 
 
 A move has no large part left. It touches about a hundred lines that the other calls have pushed out, and starts the function once.
 
+**A host that loses a partition adds up all its windows again.** On 300 machines a change of a host's partitions cost it 100 to 400 ms of CPU at once, of which we do not know the windows' part.
+Windows kept for each partition would not have that cost, but a top would then add up four sets of cells in each call. Not built.
+
 **A window that lies anywhere costs what it did,** about 420 µs with a warm page cache and without open buckets. It has eight cuts, and each reads the order column, two or three other columns and a record. Those reads take 150 µs in the kernel, in misses that cannot overlap.
 
 | Idea | Why not |

@@ -5,10 +5,12 @@
 #include <mutex>
 
 #include "base/limits.h"
-#include "shard/recent/sheet.h"
 #include "shard/sums/series.h"
+#include "shard/timeline/sheet.h"
 
 namespace th::recent {
+
+using timeline::Sheet;
 
 // Every size in rows that the copy of recent rows goes by. The comments give those at the default Limits::block_rows.
 struct Sizes {

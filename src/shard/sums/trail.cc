@@ -64,7 +64,7 @@ std::optional<rows::Stretch> Trail::rows_of(const Request& request, rows::Range 
   while (run.end < copy->rows && copy->sorted[run.end] <= orders.max) ++run.end;
   while (run.end > 0 && copy->sorted[run.end - 1] > orders.max) --run.end;
   for (run.begin = copy->cut = run.end; run.begin > 0 && copy->sorted[run.begin - 1] >= orders.min;) --run.begin;
-  return run.size() > 0 ? recent::Sheet::stretch(copy->sheet, run) : rows::Stretch();
+  return run.size() > 0 ? timeline::Sheet::stretch(copy->sheet, run) : rows::Stretch();
 }
 
 bool Trail::is_true_at(Copy& copy, std::uint64_t position) const {
@@ -82,10 +82,10 @@ Trail::Copy* Trail::add_copy(const Request& request, rows::Range orders, std::ui
   may_copy_from_ = now + kBetweenCopies;
   std::erase_if(copies_, [&](const Copy& each) { return each.used + kIdleLifeOfACopy <= request.now; });
   if (copies_.size() == kMostCopies) return nullptr;
-  recent::Sheet::Shared sheet = recent::Sheet::of_version(version, orders, columns_, most_rows);
+  timeline::Sheet::Shared sheet = timeline::Sheet::of_version(version, orders, columns_, most_rows);
   if (!sheet) return nullptr;
   // The latest comes first, so that those which the ends have nearly left fall idle.
-  const rows::Packed sorted = (*recent::Sheet::stretch(sheet, {}).columns)[*version.layout->shape->order].values;
+  const rows::Packed sorted = (*timeline::Sheet::stretch(sheet, {}).columns)[*version.layout->shape->order].values;
   copies_.insert(copies_.begin(), {orders, version.position, version.position, now, sheet, sorted, sheet->rows()});
   measure();
   return copies_.data();

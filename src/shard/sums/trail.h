@@ -3,8 +3,8 @@
 #include <mutex>
 
 #include "rows/version/table_version.h"
-#include "shard/recent/sheet.h"
 #include "shard/timeline/change_log.h"
+#include "shard/timeline/sheet.h"
 
 namespace th::sums {
 
@@ -42,7 +42,7 @@ class Trail {
     std::uint64_t first_position;  // No row of it differs from this one to the next.
     std::uint64_t last_position;
     Instant used;
-    recent::Sheet::Shared sheet;
+    timeline::Sheet::Shared sheet;
     rows::Packed sorted;  // Its orders.
     std::uint32_t rows;
     std::uint32_t cut = 0;  // Where the last run ended. The next is a few rows from there.

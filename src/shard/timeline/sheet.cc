@@ -1,11 +1,11 @@
-#include "shard/recent/sheet.h"
+#include "shard/timeline/sheet.h"
 
 #include <cmath>
 #include <numeric>
 
 #include "rows/column/search.h"
 
-namespace th::recent {
+namespace th::timeline {
 namespace {
 
 using rows::ColumnValues;
@@ -64,11 +64,11 @@ std::size_t append(ColumnValues& column, const rows::ColumnView& from, const row
 
 }  // namespace
 
-Sheet::Shared Sheet::of_moment(const timeline::Moment& moment, Range orders, std::span<const std::uint32_t> columns,
+Sheet::Shared Sheet::of_moment(const Moment& moment, Range orders, std::span<const std::uint32_t> columns,
                                double most_rows) {
   std::span members = moment.members();
   const auto& shape = members[0].table->layout->shape;
-  const auto lacks_one = [&](const timeline::Moment::Member& it) {
+  const auto lacks_one = [&](const Moment::Member& it) {
     const rows::Shape& own = *it.table->layout->shape;
     return own.columns() <= columns.back() || own.last_change != shape->last_change;
   };
@@ -223,4 +223,4 @@ std::uint64_t Sheet::size_bytes() const {
   return total;
 }
 
-}  // namespace th::recent
+}  // namespace th::timeline

@@ -5,7 +5,7 @@
 #include "rows/scan/row_selector.h"
 #include "shard/timeline/moment.h"
 
-namespace th::recent {
+namespace th::timeline {
 
 // Rows of any partitions, sorted by one column, its *axis*. The rows between two values of the axis are then one run.
 // Those with a null there are left out. Immutable.
@@ -17,7 +17,7 @@ class Sheet {
   // `columns` are positions, ascending, and include the axis. All give null if a column is lacking or cannot be read.
 
   // By order. Null also if there are more rows.
-  static Shared of_moment(const timeline::Moment& moment, rows::Range orders, std::span<const std::uint32_t> columns,
+  static Shared of_moment(const Moment& moment, rows::Range orders, std::span<const std::uint32_t> columns,
                           double most_rows);
   // The same for one version, without waiting for the disk: null also if it would have to.
   static Shared of_version(const rows::TableVersion& version, rows::Range orders,
@@ -56,4 +56,4 @@ class Sheet {
   std::vector<rows::OwnedColumn> columns_;
 };
 
-}  // namespace th::recent
+}  // namespace th::timeline
