@@ -352,6 +352,9 @@ void Admission::end(Call& call, const Ending& ending) {
       ending.wave_gap + std::min(laggards_.excuse(ending.last_host, ending.lag, now), call.claim.target);
   learn(kind, ending.cpu, ending.work + idle);
   window.finish({call.claim.cost, aim_of(call)}, took, ending.work, kind.cost, idle);
+  const bool met_no_queue = ending.passed_every_queue && 8 * ending.host_queue < call.claim.target &&
+                            took - ending.work - idle < scaled(call.claim.target, kTargetInAnOverload);
+  if (met_no_queue && !kind.lane->line.empty() && window.recover(took)) kind.lane->principals_refused_at.clear();
   set_quick(kind, 2 * took < call.claim.target);
   kind.finished_at = now;
   if (4 * std::max(took - ending.work, ending.host_queue) < call.claim.target) {

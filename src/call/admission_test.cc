@@ -421,6 +421,18 @@ TEST_P(AdmissionTest, NorDoesAStandInThatIsSlowForItsFirstSeconds) {
   EXPECT_LT(slow.slowest, kDeadline);
 }
 
+TEST_P(AdmissionTest, TheWindowIsBackAtOnceAfterAHostsSpellThoughCallsAreNeverQuick) {
+  const Source far{.detour = 150ms - round_trip_};
+  offer(capacity_ / 3, 10s, far);
+  world_.run_for(4s);
+  for (Duration at{}; at < 1500ms; at += 10ms) world_.after(at, [this] { stall(9ms); });
+  world_.run_for(2s + kDeadline);
+  const double refused = tallies_[far].refused;
+  world_.run_for(4s);
+  EXPECT_GT(refused, 0);
+  EXPECT_EQ(tallies_[far].refused, refused);
+}
+
 TEST_P(AdmissionTest, AGreedyPrincipalLeavesAModestOneItsCalls) {
   run(capacity_ / 5, 2s);
   offer(5 * capacity_, 6s, {PrincipalId(2)});

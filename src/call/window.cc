@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/check.h"
 
@@ -11,17 +12,36 @@ namespace {
 constexpr Duration kUsualCost = 1ms;
 constexpr double kMostRoomForIdleCalls = 3;
 constexpr int kCallsInASmallWindow = 20;
+constexpr Duration kCalmIsRemembered = 30s;
+constexpr double kShrunk = 0.75;
 
 }  // namespace
 
 void Window::advance(Instant now) {
   now_ = now;
+  if (now >= recovered_until_) recovered_places_ = {};
   for (; !lapses_.empty() && lapses_.top().first <= now; lapses_.pop()) places_ -= lapses_.top().second;
   if (const auto spans = (now - peak_since_) / memory_; spans > 0) {
     last_peak_ = spans == 1 ? peak_ : std::max(peak_, last_peak_);  // An idle spell says nothing of the pace.
     peak_ = {};
     peak_since_ = now;
   }
+}
+
+void Window::note_calm() {
+  peak_ = std::max(peak_, places_);
+  calm_at_ = now_;
+  calm_places_ = std::max(peak_, last_peak_);
+}
+
+// Places alone would bring it back only slowly where calls take half of the target without any queue, as on hundreds of
+// hosts. journal/after-a-spell.md has figures.
+bool Window::recover(Duration took) {
+  if (calm_at_ < now_ - kCalmIsRemembered || places_ >= scaled(calm_places_, kShrunk)) return false;
+  TH_PROBE("window_recovered");
+  recovered_places_ = std::exchange(calm_places_, {}) - places_;
+  recovered_until_ = now_ + std::max(took, target_);
+  return true;
 }
 
 // The root is the places' own random spread. It is a larger part of a small window, and so keeps the shares of several
@@ -40,7 +60,7 @@ bool Window::fits_burst(const Load& load, double part) const {
 // Half of the next call must fit, if it is like those that run. One expensive call too many would be late.
 bool Window::has_room() const {
   const Duration half_a_call = running_.cost / std::max<std::int64_t>(2 * running_.calls, 1);
-  return running_.cost + half_a_call < size_for(places_) || fits_burst(running_, trust_);
+  return running_.cost + half_a_call < size_for(places()) || fits_burst(running_, trust_);
 }
 
 Duration Window::starts_in(Duration time) const {

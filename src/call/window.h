@@ -44,14 +44,19 @@ class Window {
   // Lets the places that are due lapse. The other functions go by the last such time.
   void advance(Instant now);
   // No call has lately been refused, or is waiting. So the present pace is one to remember.
-  void note_calm() { peak_ = std::max(peak_, places_); }
+  void note_calm();
+  // A call that `took` this long has met no queue, while others are held back. So the trouble since the last calm is
+  // over, and the window gets back the places that it has lost, until the calls that it now lets in have left their
+  // own. That happens once for each calm, since the cluster may still be weak.
+  // Returns whether it has.
+  bool recover(Duration took);
   // Gives room for a burst, of which each slow call takes back its own part.
   void trust() { trust_ = 1; }
 
   const Load& running() const { return running_; }
   // Nearer to no wait than to the target.
   bool is_quick() const { return 2 * wait_ < target_; }
-  Duration size() const { return std::max(size_for(places_), scaled(target_, trust_)); }
+  Duration size() const { return std::max(size_for(places()), scaled(target_, trust_)); }
   // The same, or what it was before a stall.
   Duration usual_size() const { return std::max({size(), peak_, last_peak_}); }
   bool has_room() const;
@@ -78,6 +83,7 @@ class Window {
   static constexpr double kBurstBeside = 1.0 / 8;
 
   static Duration scaled(Duration time, double factor) { return std::chrono::duration_cast<Duration>(factor * time); }
+  Duration places() const { return places_ + recovered_places_; }
   Duration size_for(Duration places) const;
   bool fits_burst(const Load& load, double part) const;
   void note_wait(const Claim& claim, Duration wait);
@@ -96,6 +102,10 @@ class Window {
   Duration peak_{};
   Duration last_peak_{};
   Instant peak_since_;
+  Instant calm_at_ = Instant::min();
+  Duration calm_places_{};  // The most, up to then.
+  Duration recovered_places_{};
+  Instant recovered_until_;
 };
 
 }  // namespace th
