@@ -98,6 +98,12 @@ bool Admission::is_overloaded(const Lane& lane, PrincipalId principal) const {
   return refused != lane.principals_refused_at.end() && is_lately(refused->second);
 }
 
+// A storm shows in the length of its line before any of its calls has been refused.
+bool Admission::has_calls_to_spare(const Lane& lane, PrincipalId principal) const {
+  return is_overloaded(lane, principal) ||
+         lane.line.waiting_cost(principal) > kWindowsInABacklog * lane.window.usual_size();
+}
+
 // ---- Starting
 
 void Admission::arrive(Key key, Number number, Duration time_left, std::uint32_t lot) {
@@ -191,8 +197,7 @@ void Admission::start(Call& call) {
 void Admission::join_line(Call& call, std::uint32_t lot) {
   TH_PROBE("call_waited_at_door");
   Lane& lane = *call.kind.lane;
-  const bool goes_by_lot = is_overloaded(lane, call.principal) ||
-                           lane.line.waiting_cost(call.principal) > kWindowsInABacklog * lane.window.usual_size();
+  const bool goes_by_lot = has_calls_to_spare(lane, call.principal);
   // A kind that was shed for its guessed cost would never show its true one.
   call.entry = {call.principal, call.number, call.kind.samples == 0 ? kCostOfAnyCall : call.claim.cost,
                 goes_by_lot || lot == kLotOfARepeat ? lot : 0};
@@ -348,9 +353,13 @@ void Admission::end(Call& call, const Ending& ending) {
   }
   if (ending.kind != Ending::Kind::finished) return window.give_back(call.claim, took);
   call.kind.lane->line.charge(call.principal, kCostOfAnyCall + ending.cpu - call.claim.cost);
-  const Duration idle =
-      ending.wave_gap + std::min(laggards_.excuse(ending.last_host, ending.lag, now), call.claim.target);
-  learn(kind, ending.cpu, ending.work + idle);
+  // A host that is stopped again and again is last again and again, however few calls there are. It counts as full only
+  // once calls are refused all the same, or more come than the cluster has lately borne.
+  const Duration bad_luck = laggards_.excuse(ending.last_host, ending.lag, now);
+  const bool may_only_stall = window.is_below_calm() && !is_lately(kind.lane->refused_at);
+  const Duration excused = may_only_stall ? std::max(ending.lag, 0us) : bad_luck;
+  const Duration idle = ending.wave_gap + std::min(excused, call.claim.target);
+  learn(kind, ending.cpu, ending.work + ending.wave_gap + std::min(bad_luck, call.claim.target));
   window.finish({call.claim.cost, aim_of(call)}, took, ending.work, kind.cost, idle);
   const bool met_no_queue = ending.passed_every_queue && 8 * ending.host_queue < call.claim.target &&
                             took - ending.work - idle < scaled(call.claim.target, kTargetInAnOverload);

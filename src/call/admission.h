@@ -130,6 +130,7 @@ class Admission {
 
   Kind& kind_of(Key key);
   bool is_lately(Instant at) const;
+  bool has_calls_to_spare(const Lane& lane, PrincipalId principal) const;
   bool is_overloaded(const Lane& lane, PrincipalId principal) const;
   std::size_t held_calls() const;
   void renew_trust(Lane& lane) const;

@@ -545,6 +545,19 @@ TEST_P(AdmissionTest, BadMomentsOfEverOtherHostsAreNoOverload) {
   EXPECT_GT(run(2 * capacity_, 1s).on_time, 0.9 * capacity_) << "a true one keeps the goodput";
 }
 
+TEST_P(AdmissionTest, NorAreThoseOfOneHostWhileNoMoreCallsComeThanBefore) {
+  const Source far{.detour = 120ms - round_trip_};
+  offer(capacity_ / 3, 9s, far);
+  world_.run_for(3s);
+  unlucky_hosts_ = 1;
+  world_.run_for(2s);
+  tallies_.clear();
+  world_.run_for(5s);
+  EXPECT_GT(tallies_[far].offered, 0);
+  EXPECT_EQ(tallies_[far].refused, 0);
+  EXPECT_LT(tallies_[far].slowest, kDeadline);
+}
+
 TEST_P(AdmissionTest, TheQueueOfOneHostIs) {
   queue_is_one_hosts_ = true;
   run(capacity_ / 3, 2s);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "base/check.h"
 
@@ -31,15 +30,20 @@ void Window::advance(Instant now) {
 void Window::note_calm() {
   peak_ = std::max(peak_, places_);
   calm_at_ = now_;
-  calm_places_ = std::max(peak_, last_peak_);
+  has_recovered_ = false;
+  calm_places_ = std::min(peak_, last_peak_);  // Either may have the first moments of a storm.
 }
+
+// Places last up to twice as long while a host's lag is excused.
+bool Window::is_below_calm() const { return calm_at_ >= now_ - kCalmIsRemembered && places_ < 2 * calm_places_; }
 
 // Places alone would bring it back only slowly where calls take half of the target without any queue, as on hundreds of
 // hosts. journal/after-a-spell.md has figures.
 bool Window::recover(Duration took) {
-  if (calm_at_ < now_ - kCalmIsRemembered || places_ >= scaled(calm_places_, kShrunk)) return false;
+  if (has_recovered_ || !is_below_calm() || places_ >= scaled(calm_places_, kShrunk)) return false;
   TH_PROBE("window_recovered");
-  recovered_places_ = std::exchange(calm_places_, {}) - places_;
+  has_recovered_ = true;
+  recovered_places_ = calm_places_ - places_;
   recovered_until_ = now_ + std::max(took, target_);
   return true;
 }

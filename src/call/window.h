@@ -50,6 +50,8 @@ class Window {
   // own. That happens once for each calm, since the cluster may still be weak.
   // Returns whether it has.
   bool recover(Duration took);
+  // Whether it has fewer places than in a recent calm. Then no storm fills it, but the cluster has become slower.
+  bool is_below_calm() const;
   // Gives room for a burst, of which each slow call takes back its own part.
   void trust() { trust_ = 1; }
 
@@ -104,6 +106,7 @@ class Window {
   Instant peak_since_;
   Instant calm_at_ = Instant::min();
   Duration calm_places_{};  // The most, up to then.
+  bool has_recovered_ = false;
   Duration recovered_places_{};
   Instant recovered_until_;
 };
