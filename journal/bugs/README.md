@@ -45,6 +45,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
 - [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
+- [A gateway was ready before it had its groups back](ready-before-its-groups.md)
 - [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
@@ -1153,10 +1154,12 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A write applied twice when its node had a longer deadline than the leader's memory](write-outlives-its-id.md)
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
 - [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
+- [A write waited for a wave past its deadline](write-waits-for-a-wave.md)
 - [A writer removed the blocks that a late head then named](writer-removes-the-era-of-a-late-head.md)
 - [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
 - [A wrong join beside a list of the first rows was published](wrong-count-beside-a-list.md)
 - [A node that starts under another id deletes its replicas](wrong-id-erases-folder.md)
 - [A wrong `additive` mark that showed only on rare rows was never caught](wrong-mark-on-rare-rows.md)
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
+- [A zone took its leaders back before its links](zone-leads-before-its-links.md)
 - [Zones whose names have no slash did not exist](zones-without-a-slash.md)
