@@ -331,19 +331,22 @@ void Calls::on_outcome(Number number, Pending& pending, NodeId from, CallOutcome
     outcome.result = fail(Code::unavailable, "no_leader", "node {} holds another answer", from);
   if (pending.assembly) return add_piece(number, pending, std::move(outcome.result));
   if (outcome.route.empty()) outcome.route = pending.route;
-  if (pending.is_call && !outcome.result && outcome.result.error().reason == "overloaded")
+  if (pending.is_call && !outcome.result &&
+      (outcome.result.error().reason == "overloaded" ||
+       (outcome.result.error().code == Code::deadline && pending.deadline - env_.loop.now() <= kReturnTrip)))
     return hold_refusal(number, pending, std::move(outcome));
   if (outcome.result && outcome.result->pieces) return begin_assembly(number, pending, from, std::move(outcome));
   finish(number, std::move(outcome));
 }
 
 // The call keeps its room in the window meanwhile, so a full coordinator or host is asked no faster than it answers.
+// A coordinator's own deadline is a little early. Its refusal would start a retry that the client cannot wait for.
 void Calls::hold_refusal(Number number, Pending& pending, CallOutcome refusal) {
   TH_PROBE("refusal_held");
   pending.latest_try.unlink();
   env_.loop.cancel_timer(pending.timer);
   pending.timer = env_.loop.start_timer(
-      std::clamp<Duration>(pending.deadline - env_.loop.now(), 0us, env_.limits.call_wait_target),
+      std::clamp<Duration>(pending.deadline + kKernelTick - env_.loop.now(), 0us, env_.limits.call_wait_target),
       [this, number, refusal = std::move(refusal)]() mutable { finish(number, std::move(refusal)); });
 }
 

@@ -46,6 +46,12 @@ TEST_P(HeldRefusal, ComesAtTheDeadlineAndCostsTheCoordinatorNothing) {
   EXPECT_EQ(forwarded, 0);
 }
 
+TEST_P(HeldRefusal, OfACallThatRanOutOfTimeComesNoSoonerThanItsDeadline) {
+  const Duration sent_at = world.elapsed();
+  EXPECT_THAT(await(send_new(100ms)), HasStatus(504));
+  EXPECT_GE(world.elapsed() - sent_at, 100ms);
+}
+
 TEST_P(HeldRefusal, TurnsIntoAnAnswerIfTheOverloadEnds) {
   fill(kEntry, kBurst);
   const Expected call = send_new();
