@@ -45,7 +45,9 @@ Kept windows are of a set of partitions. In that run any change of a host's lead
 | Start from the window of a subset, and add the new partition | No second subrequest, but a new way to a wrong sum. Not built |
 | A window for each partition | It would serve a lender too, and have every call add four sets of cells. Not built |
 
-A test shows that a stand-in's windows survive. The gain was not timed. **A lender still adds up its windows again,** unless it has led just those partitions lately.
+The first was built (2e2ceddf), and a test showed that a stand-in's windows survive. **It was taken back untimed,** as two of the simulator's fleet tests missed calls with it: 32 and 17, against none.
+That does not show it to be worse. The simulator charges a host for every change of its leaders, so it sees the second subrequest and not the saving. It should be timed on real hosts.
+So a borrower and a lender both add up their windows again, unless they have led just those partitions lately.
 
 ## Audits after a change of the deciding node
 

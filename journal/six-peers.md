@@ -74,7 +74,7 @@ A host with one cold replica no longer refuses other partitions, and a taker is 
 
 With six peers, no wait after borrowing, and half the CPU a call, 95.6% of the peak was on time, on a month of rows. The hosts' samples and logs showed two things that the simulator lacked.
 
-**Any change of a host's led partitions costs it 100 to 400 ms of CPU at once.** Its scans went from 15% of a core to 35-58% for a second. We take that to be the copy of recent rows and what else covers all its partitions, but did not profile it.
+**Any change of a host's led partitions costs it 100 to 400 ms of CPU at once.** Its scans went from 15% of a core to 35-58% for a second. Its kept windows cover all its partitions, and must be added up again. We did not profile it.
 A well host then had a growing queue, lent most of its partitions, and gave each borrower the same. One such chain ran through eleven hosts in five seconds and cost 1,200 calls. Of 94 loans, 32 came from hosts with under a quarter stolen.
 Our wrong guess was that a borrower's trouble is cold pages, and so shows as a wait for the disk. The simulator now charges 40 ms a led partition for each change, and has the same chains:
 
@@ -93,7 +93,7 @@ Those figures are estimates, as the run kept none of them. In the simulator the 
 
 ## Storms, with the last rule
 
-30 hosts at 2,000 µs, three times the goodput, with the price of a change and the whole burst. Sums of five seeds.
+30 hosts at 2,000 µs, three times the goodput, with the price of a change and the whole burst. Sums of five seeds, on a build that asked borrowers apart.
 
 | | On time: the old rule on a ring | The new | Changes of leader: old | New |
 |---|---|---|---|---|
@@ -104,4 +104,4 @@ So the goodput is the same, but twice as many leaders move. On hosts whose files
 
 ## A rack
 
-Six simulated hosts at 2,000 µs miss no call in a rolling restart or a kill, in two seeds from before the price of a change. With that price the old rule missed 17 in the restart, and the new none. At 3,000 µs they miss 193-419 and 4-156, as the stand-ins are full. The real `rack` was not run again here.
+Six simulated hosts at 2,000 µs miss no call in a rolling restart or a kill, in two seeds from before the price of a change. With that price, the restart of the test misses none. A trial that charged each new set of partitions in a subrequest, on a build that [asked borrowers apart](opened-buckets.md#a-borrowers-kept-windows), missed 300 to 700, so the margin is thin. At 3,000 µs they miss 193-419 and 4-156, as the stand-ins are full. The real `rack` was not run again here.

@@ -9,10 +9,6 @@
 namespace th {
 namespace {
 
-// A host's kept windows are of a set of partitions, and take it some tenths of a second to add up again. So one that
-// borrows a partition gets a second order for it. When a zone is lost, all hosts would get several, which costs more.
-constexpr std::size_t kPartitionsForOneApart = 8;
-
 constexpr Duration kRetryStep = 4ms;  // Each retry of a call waits this much longer than the last: its budget.
 constexpr std::size_t kNamedPartitions = 16;
 constexpr std::size_t kMostPartsOfAShare = 16;
@@ -157,19 +153,17 @@ void Scatter::ask_together(std::span<const std::uint32_t> positions, Paths::Pref
     if (way.via && retries_ > 0) waves_.paths().shun(way.to, env_.loop.now());
     return Paths::Wanted{position, way.to, way.via};
   });
+  // Stored sums belong to single partitions. For those, a second order would only cost the stand-in time.
+  const bool sets_apart = grouping_ == Grouping::stand_ins_apart && !plan_.targets.keys &&
+                          (router_.hosts_keep_sets() || plan_.is_composite || scope_.is_query);
   const std::span<const NodeId> planned = router_.preferred_leaders(*scope_.catalog);
-  std::vector<std::pair<Paths::Wanted*, NodeId>> inherited;
   for (Paths::Wanted& one : wanted) {
     const PartitionId partition = partitions()[one.position];
     const NodeId preferred = planned.empty() ? preferred_leader(partition) : planned[group_of(partition).value];
     if (one.host == preferred) continue;
     stood_in_for_.insert(preferred);
-    inherited.emplace_back(&one, preferred);
+    if (sets_apart) one.in_place_of = preferred;
   }
-  const bool sets_apart = grouping_ == Grouping::stand_ins_apart && !plan_.targets.keys &&
-                          (router_.hosts_keep_sets() || plan_.is_composite || scope_.is_query ||
-                           inherited.size() * kPartitionsForOneApart <= wanted.size());
-  for (const auto& [one, preferred] : inherited) one->in_place_of = sets_apart ? preferred : NodeId();
   const Instant now = env_.loop.now();
   Paths::Split split = waves_.paths().split(plan_.targets, wanted, prefer, now);
   sources_ = std::max(sources_, split.hosts);

@@ -109,29 +109,6 @@ def test_tops_stay_exact_and_become_cheap_again(start_cluster: StartCluster, rel
     assert ledger.ask(1000, len(ledger.rows))[1] > 0
 
 
-def test_a_stand_in_goes_on_with_the_kept_windows_of_its_own_partitions(start_cluster: StartCluster) -> None:
-    cluster = start_cluster(nodes=9, partitions=18, limits={"block_rows": 2048, "memory_table_rows": 512})
-    ledger = Ledger(cluster)
-    windows = [(begin, begin + ROWS // 2) for begin in range(0, ROWS // 2, ROWS // 8)]
-
-    def is_kept_on(nodes: list[int], begin: int, end: int) -> bool:
-        before = [cluster.metric("sums_moved_windows_total", node) for node in nodes]
-        body = {"from": stamp(begin), "to": stamp(end)}
-        assert cluster.retrying("POST", "/services/risk/summary", body, node=1).ok()["count"] == end - begin
-        return all(cluster.metric("sums_moved_windows_total", n) > old for n, old in zip(nodes, before, strict=True))
-
-    eventually(lambda: all([is_kept_on(cluster.ids, *window) for window in windows]), "kept windows")  # noqa: C419
-    *survivors, lost = cluster.ids
-    cluster.kill(lost)
-    eventually(lambda: is_kept_on(survivors, 0, ROWS), "new leaders")
-    # Each is asked once, since the second call would find it kept in any case.
-    assert any(is_kept_on(survivors, *window) for window in windows)
-    for key in ("account", "merchant") * 4:
-        body = {"from": stamp(0), "to": stamp(ROWS), "k": K}
-        top = cluster.retrying("POST", f"/services/risk/top-{key}s", body, node=1).ok()["top"]
-        assert [(each[f"{key}_id"], each["sum"]) for each in top] == ledger.best(key, 0, ROWS)
-
-
 def test_a_drained_node_keeps_no_watched_key(start_cluster: StartCluster) -> None:
     cluster = start_cluster(nodes=4, partitions=4, limits=LIMITS)
     ledger = Ledger(cluster)
