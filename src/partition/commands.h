@@ -41,9 +41,6 @@ enum class ErasedRows : std::uint8_t {
   unknown,    // The table is no mirror.
   stay_out,   // This is a copy that nobody has asked for.
   come_back,  // The source has changed them since, or the operator wants all its rows. They count as deleted no more.
-  // Like stay_out, but it reads its source as the stored rows were read. So the source has changed a row that has other
-  // values than the deleted one, and that comes back.
-  come_back_if_changed,
 };
 
 struct WriteRows {

@@ -14,7 +14,7 @@ namespace th {
 // schema's Heritage, which says whether the version outlasts a new schema.
 //
 // A mirror also keeps its clients' deletes under the hash that a table without versions has, so that they outlast any
-// change of its version_by. In the place of a version, those have a hash of the row's values. See ErasedRows.
+// change of its version_by. See ErasedRows.
 class DeletedVersions {
  public:
   enum Position : std::uint8_t { kHashHigh, kHashLow, kUntil, kVersion, kPositions };

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "base/codec.h"
-#include "base/hash.h"
 #include "cli/load/named_files.h"
 #include "cli/load/plan.h"
 
@@ -29,7 +27,6 @@ struct Options {
   load::Choices choices;
 
   const std::string& from_or_table() const { return from.empty() ? table : from; }
-  std::uint64_t hash_of_reading() const { return checksum(encode(reading.file.recorded())); }
   // The name that --source gives, or else this one.
   std::string source_or(const std::string& name) const {
     return reading.file.read.contains("source") ? reading.file.read.at("source") : name;

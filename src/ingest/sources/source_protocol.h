@@ -11,7 +11,6 @@ inline constexpr const char* kLossesHeader = "tallyhost-losses";
 inline constexpr const char* kWriterHeader = "tallyhost-writer";
 // That writer fills a stage that nobody has asked for. See ErasedRows.
 inline constexpr const char* kUnaskedCopyHeader = "tallyhost-unasked-copy";
-inline constexpr const char* kReadAlike = "alike";  // Its value for ErasedRows::come_back_if_changed.
 
 // The encoded body of POST /v1/tables/{name}/turns, whose answer is an encoded std::uint64_t.
 struct TurnRequest {
