@@ -7,3 +7,5 @@
 
 One machine cannot answer that. Its processes share their spells, and fifteen machines can pass a minute without one. A month of rows is enough: stored sums cost a host about the same for any window, and the load takes three minutes in place of 33.
 It fits the hosts' memory, so this run does not show their disks.
+
+The first run left a second question for a new set of machines: **do its spells end** once admission's window comes back at once, a full gateway hands over, and no borrower lends on? That run holds the peak for 15 minutes.
