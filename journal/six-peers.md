@@ -104,4 +104,4 @@ So the goodput is the same, but twice as many leaders move. On hosts whose files
 
 ## A rack
 
-Six simulated hosts at 2,000 µs miss no call in a rolling restart or a kill, in two seeds from before the price of a change. With that price, the restart of the test misses none. A trial that charged each new set of partitions in a subrequest, on a build that [asked borrowers apart](opened-buckets.md#a-borrowers-kept-windows), missed 300 to 700, so the margin is thin. At 3,000 µs they miss 193-419 and 4-156, as the stand-ins are full. The real `rack` was not run again here.
+Six simulated hosts at 2,000 µs miss no call in a rolling restart or a kill, in two seeds from before the price of a change. With that price, the restart [misses calls in some seeds](bugs/rolling-restart-misses-calls.md). A trial that charged each new set of partitions in a subrequest, on a build that [asked borrowers apart](opened-buckets.md#a-borrowers-kept-windows), missed 300 to 700, so the margin is thin. At 3,000 µs they miss 193-419 and 4-156, as the stand-ins are full. The real `rack` was not run again here.

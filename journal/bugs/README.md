@@ -47,6 +47,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
 - [A gateway was ready before it had its groups back](ready-before-its-groups.md)
 - [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
+- [A rolling restart of busy hosts misses calls](rolling-restart-misses-calls.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
 - [Small writes outrun an archive, and leave times that cannot be restored](small-writes-outrun-the-archive.md)
@@ -85,6 +86,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 ## Fixed
 
+- [A call's 504 comes just before its deadline, and its retry is late](a-504-comes-before-the-deadline.md)
 - [A commit marker turns `version_by` off](a-commit-marker-turns-version-by-off.md)
 - [A compacted `__deleted` leaves the deleted row in place of its successor](a-compacted-flattened-delete-keeps-its-row.md)
 - [A coordinator that has missed a new schema answers by the old one](a-coordinator-answers-by-a-replaced-schema.md)
@@ -738,6 +740,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Beside one full disk, a purge never ended while writes went on](purge-never-ends-beside-a-full-disk.md)
 - [A purge raised a day's alert that the archive had lost some times](purge-raises-a-false-loss.md)
 - [A purge of a quiet primary refills a standby that had read everything](purge-refills-a-current-standby.md)
+- [Beside a full disk, a purge could wait for a copy that nobody asked for](purge-waits-for-a-copy-that-never-comes.md)
 - [The Python client cannot write back some floats that it has read](python-cannot-write-back-a-float.md)
 - [The Python client drops its URL's path, and misjudges a gateway's answers](python-client-behind-a-gateway.md)
 - [The Python client changes a doubtful number, and cannot pass a `Decimal`](python-client-changes-numbers.md)
@@ -1163,4 +1166,3 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
 - [A zone took its leaders back before its links](zone-leads-before-its-links.md)
 - [Zones whose names have no slash did not exist](zones-without-a-slash.md)
-- [A call's 504 comes just before its deadline, and its retry is late](a-504-comes-before-the-deadline.md)

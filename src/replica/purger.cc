@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPoll = 10ms;
 constexpr Duration kPatienceForReader = 5s;
+constexpr Duration kBetweenCopies = 5s;
 constexpr Duration kPatience = 30s;  // For one wait. A retry finds done whatever was done meanwhile.
 
 // Each cut checkpoints every group that was written to, which must not become a node's main work.
@@ -77,8 +78,14 @@ void Purger::await(std::string what, Fn<bool()> condition, Done<> done, Instant 
 }
 
 void Purger::shed(std::shared_ptr<Replica> replica, LogIndex through, Done<> done) {
-  const auto caught_up = [replica, through] { return has_caught_up(*replica, through); };
-  if (!caught_up()) fetcher_.make_overdue(replica->id);
+  // A replica that gets further is overdue no more, though it may still lack some of those entries.
+  auto caught_up = [this, replica, through, ask_at = env_.loop.now()]() mutable {
+    if (has_caught_up(*replica, through)) return true;
+    if (env_.loop.now() < ask_at) return false;
+    ask_at = env_.loop.now() + kBetweenCopies;
+    fetcher_.make_overdue(replica->id);
+    return false;
+  };
   await(fmt::format("group {} to catch up", replica->id), caught_up,
         [this, replica, through, done = std::move(done)](Result<> waited) mutable {
           if (!waited && !fetcher_.has_room_for(replica->id))

@@ -98,6 +98,18 @@ TEST_F(FullFollower, TakesACopyThatIsHardlyLargerForAPurge) {
   EXPECT_EQ(nodes.machine(C)->commands(), (std::vector<Bytes>{"secret", "one"}));
 }
 
+TEST_F(FullFollower, IsCopiedAgainForAPurgeIfItsFirstCopyFallsShort) {
+  ASSERT_TRUE(nodes.write("one"));
+  const std::vector<LogIndex> through(kGroup.value + 1, nodes[A].status(kGroup)->committed.next());
+  std::optional<Result<>> outcome;
+  nodes[C].purge(through, [&](Result<> purged) { outcome = std::move(purged); });
+  ASSERT_TRUE(world.run_until([&] { return nodes.machine(C) && nodes.machine(C)->commands().size() == 2; }, 2s));
+  ASSERT_TRUE(nodes.write("two"));
+  ASSERT_TRUE(world.run_until([&] { return outcome.has_value(); }, 1min));
+  EXPECT_TRUE(*outcome) << outcome->error().detail;
+  EXPECT_EQ(nodes.machine(C)->commands(), (std::vector<Bytes>{"secret", "one", "two"}));
+}
+
 TEST_F(FullFollower, KeepsItsFilesWithoutTheWordOfAMajorityAndAPurgeNamesItsDisk) {
   ASSERT_TRUE(nodes.write(large));
   world.net().cut(B, C);
