@@ -1166,3 +1166,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Zeros in place of a zstd file's last frames passed for padding](zeroed-zstd-frames-pass-for-padding.md)
 - [A zone took its leaders back before its links](zone-leads-before-its-links.md)
 - [Zones whose names have no slash did not exist](zones-without-a-slash.md)
+- [A call's 504 comes just before its deadline, and its retry is late](a-504-comes-before-the-deadline.md)
+- [A purge left files of sums after one error of the disk](failed-drop-keeps-sums.md)
+- [A kept window could outlive a purge](window-put-back-after-a-purge.md)
+- [The counts of cuts took up to 0.8 MB for each partition and table](counts-of-cuts-take-memory.md)

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <random>
 
+#include "catalog/layout.h"
 #include "catalog/placement.h"
 #include "catalog/stages.h"
 #include "cluster/placement/leader_planner.h"
@@ -17,17 +18,25 @@ constexpr std::uint32_t kHosts = 300;
 constexpr std::uint32_t kPartitions = 1200;
 
 // The full ledger, as it is placed and led before any call. The largest partition has 11 times the mean one's rows.
-class Fleet : public testing::TestWithParam<std::uint64_t> {
+// A cluster that an earlier release founded keeps its ring.
+class Fleet : public testing::TestWithParam<std::tuple<std::uint64_t, bool>> {
  protected:
   Fleet() {
+    const auto [seed, is_ring] = GetParam();
     for (std::uint32_t id = 1; id <= kHosts + 3; ++id) {
       const NodeRole role = id <= kHosts ? NodeRole::data : NodeRole::gateway;
       catalog_.nodes[NodeId(id)] = {Incarnation(1), {.zone = std::to_string(id % 3), .role = role}};
     }
+    if (is_ring) {
+      std::vector<NodeId> hosts;
+      for (std::uint32_t id = 1; id <= kHosts; ++id) hosts.emplace_back(id);
+      catalog_.placement.resize(kFirstPartitionGroup + kPartitions);
+      lay_out_in_a_ring(catalog_, hosts, std::span(catalog_.placement).subspan(kFirstPartitionGroup));
+    }
     catalog_.placement = plan_placement(catalog_, {});
     for (std::uint32_t rank = 1; rank <= kPartitions; ++rank)
       rows_.push_back(std::llround(33e6 * (0.85 + 10 * std::pow(rank, -0.8))));
-    std::ranges::shuffle(rows_, std::mt19937_64(GetParam()));
+    std::ranges::shuffle(rows_, std::mt19937_64(seed));
     PlanOptions options{.loads = guess_loads(rows_)};
     for (const std::uint64_t rows : rows_) options.size_bytes.push_back(20 * rows);
     catalog_.placement = plan_stages(catalog_, plan_placement(catalog_, options), options.loads).back();
@@ -65,7 +74,7 @@ TEST_P(Fleet, NoHostStandsOutWithOrWithoutAFailure) {
     EXPECT_LE(most_load([&](NodeId id) { return id.value % 3 == zone; }), 1.9) << "1.5 would be even";
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Fleet, testing::Range<std::uint64_t>(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, Fleet, testing::Combine(testing::Range<std::uint64_t>(1, 4), testing::Bool()));
 
 }  // namespace
 }  // namespace th::cluster

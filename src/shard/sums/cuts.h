@@ -22,10 +22,6 @@ class Cuts {
     Digest filters{};         // As in SumsKey. One pass serves all their functions.
 
     auto operator<=>(const Cut&) const = default;
-    template <class Hasher>
-    friend Hasher AbslHashValue(Hasher hasher, const Cut& cut) {
-      return Hasher::combine(std::move(hasher), cut.block, cut.filters);
-    }
   };
 
   // An order has read so many of the block's rows.
@@ -35,10 +31,12 @@ class Cuts {
   // It counts as refined from now on. Beyond `most_refined`, the earliest no longer does, and may be wanted again.
   std::optional<Cut> take_wanted(std::size_t most_refined);
   bool is_refined(const Cut& cut) const;
+  std::size_t counts_bytes() const;
 
  private:
   mutable std::mutex mutex_;
-  absl::flat_hash_map<Cut, std::uint32_t> read_rows_;
+  // By a hash of the cut. Two that share one at worst cost a needless pass.
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> read_rows_;
   std::deque<Cut> wanted_;
   std::deque<Cut> refined_;  // The earliest first.
   std::set<Cut> chosen_;     // Those two.

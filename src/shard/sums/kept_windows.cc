@@ -124,6 +124,8 @@ void KeptWindows::put(const Place& place, std::unique_ptr<KeptWindow> kept) {
   const Instant now = env_.loop.now();
   std::pair<Ends, Slot> entry{Ends{kept->window.min, kept->window.max}, Slot{kept->reach, now, kept->size_bytes()}};
   const std::lock_guard lock(mutex_);
+  // Its trails have all gone since find(), perhaps for a purge of values that it holds.
+  if (std::ranges::none_of(trails_, [&](const auto& each) { return each.second.trail == place.trails[0]; })) return;
   // Otherwise a few large ones would push out all others.
   if (entry.second.size_bytes > capacity_bytes() / 32) return;
   entry.second.wanted_until += kept->is_proven ? kProvenLife : was_seen(kept->window) ? kLikelyLife : kLife;

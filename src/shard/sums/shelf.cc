@@ -31,11 +31,12 @@ std::shared_ptr<TableSums> Shelf::open(Name name) {
   return table;
 }
 
+// After a failure, the next open() finds the files that are left.
 Result<> Shelf::drop(Name name) {
-  TH_TRY(find_or_add(name)->discard());
+  Result<> discarded = find_or_add(name)->discard();
   const std::lock_guard lock(mutex_);
   tables_.erase(name);
-  return {};
+  return discarded;
 }
 
 bool Shelf::has_wanted_cuts(Name name) const {

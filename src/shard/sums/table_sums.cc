@@ -113,17 +113,24 @@ Result<std::shared_ptr<const Cover>> TableSums::cover(const rows::TableVersion& 
   return cover;
 }
 
-// A folder that cannot be read is as good as an empty one. The next save() removes what the index does not name.
+// The next save() removes what the index does not name.
+Result<> TableSums::list_files() {
+  for (const std::string& name : TH_TRY(env_.disk.list(folder_))) {
+    std::uint64_t number = 0;
+    if (name.ends_with(kSuffix) && absl::SimpleAtoi(name.substr(0, name.size() - kSuffix.size()), &number))
+      on_disk_[number] = 0;
+    last_number_ = std::max(last_number_, number);
+    unsaved_ = 1;
+  }
+  is_listed_ = true;
+  return {};
+}
+
+// A folder that cannot be read gives no sums, and advance() lists it again.
 void TableSums::load_once() {
   std::call_once(loaded_, [this] {
     const std::lock_guard lock(making_);
-    for (const std::string& name : env_.disk.list(folder_).value_or(std::vector<std::string>())) {
-      std::uint64_t number = 0;
-      if (name.ends_with(kSuffix) && absl::SimpleAtoi(name.substr(0, name.size() - kSuffix.size()), &number))
-        on_disk_[number] = 0;
-      last_number_ = std::max(last_number_, number);
-      unsaved_ = 1;
-    }
+    if (!list_files()) return;
     const auto file_of = [this](std::uint64_t number, std::uint64_t size_bytes) -> std::shared_ptr<const SumsFile> {
       last_number_ = std::max(last_number_, number);
       if (!on_disk_.contains(number)) return nullptr;
@@ -173,6 +180,7 @@ std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
 Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version, const Wish& wish) {
   const std::lock_guard lock(making_);
   if (is_discarded_) return Progress{.is_done = true};
+  if (!is_listed_) TH_TRY(list_files());
   const std::vector<Recipe> recipes = recipes_for(wish);
   Columns columns;
   for (const Recipe& recipe : recipes) add_columns(recipe.job().inputs[0], columns);

@@ -92,6 +92,7 @@ class TableSums {
   friend class Shelf;
 
   void load_once();
+  Result<> list_files();
   Result<> discard();
   std::vector<Recipe> recipes_for(const Wish& wish) const;
   void start_over();
@@ -145,6 +146,7 @@ class TableSums {
   Instant crown_rests_until_;
   Instant index_rests_until_;
   Instant merged_at_;  // When the latest small block came.
+  bool is_listed_ = false;
   bool is_discarded_ = false;
   bool was_led_ = false;                                              // At the last step.
   std::map<std::uint64_t, std::weak_ptr<const rows::Block>> coming_;  // By name: those that were made ahead.
