@@ -289,6 +289,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [One drain of all the catalog's replicas lost every .wasm](drain-loses-wasm-files.md)
 - [A drain waits without saying why, if a death leaves too few nodes](drain-waits-without-a-reason.md)
 - [A drained node kept the rows that it had set aside](drained-node-keeps-what-it-set-aside.md)
+- [A follower's dropped publication fails a user's update](dropped-publication-fails-an-update.md)
 - [After an earlier outage, a promotion without the archive drops what a working archive has](earlier-outage-cuts-a-promotion-short.md)
 - [After any rescue, `load` brought back an erased row of a followed file](earlier-rescue-brings-a-row-back.md)
 - [Services of earlier SDKs kept their wrong answers, and nothing named them](earlier-sdks-keep-wrong-answers.md)

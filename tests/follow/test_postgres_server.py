@@ -2,6 +2,8 @@
 
 import contextlib
 import copy
+import os
+import signal
 import socket
 import threading
 import time
@@ -172,6 +174,38 @@ def test_a_copy_makes_no_concurrent_index_fail(cluster: Cluster, server: Postgre
         indexing.result()
         pair.check_copied(follower)
         assert follower.said().count("Copying") == 1
+
+
+def test_a_dropped_publication_makes_no_update_fail(cluster: Cluster, server: Postgres) -> None:
+    """The update is held after it has listed the table's publications, and before it has looked them up."""
+    pair = migrated_unwatched(cluster, server, PLAIN, "")
+    (publication,) = pair.slots()
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        with server.transaction("lock pg_publication"):
+            updating = pool.submit(pair.run, "update $ set step = 2")
+            waiting = """select pid from pg_locks join pg_stat_activity using (pid)
+                where not granted and wait_event = 'relation' and query like 'update %'"""
+            eventually(lambda: server.run(waiting))
+            os.kill(pid := int(server.run(waiting)), signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        ending = pool.submit(cluster.cli, "follow", pair.name, server.url, "--end")
+        eventually(lambda: not server.run(f"select 1 from pg_publication_rel where prrelid = '{pair.name}'::regclass"))
+        time.sleep(0.5)
+        stack.close()
+        updating.result()
+        ending.result()
+    assert not server.run(f"select 1 from pg_publication where pubname = '{publication}'")
+
+
+def test_a_locked_table_keeps_an_old_publication_and_is_followed(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "")
+    pair.run(f"create publication {pair.slots()[0]}_old for table $")
+    with server.transaction(f"lock {pair.name} in share update exclusive mode"), pair.follow() as follower:
+        pair.run("update $ set step = 2")
+        assert pair.catches_up(follower), follower.said()
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.check_one_slot()
 
 
 def test_a_copy_outlasts_a_renaming_that_it_waits_for(cluster: Cluster, server: Postgres) -> None:

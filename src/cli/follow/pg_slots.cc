@@ -10,6 +10,8 @@
 namespace th::follow {
 namespace {
 
+constexpr Duration kLongestWaitToUnpublish = 10s;
+
 // A restored cluster has its original's feed, and must not take the slot from under that. So each connection also bears
 // its cluster's mark, and only the cluster that has begun the feed ends those of another.
 Result<> check_no_other_cluster(Follower& follower, PgConnection& connection, std::uint64_t feed) {
@@ -26,6 +28,39 @@ Result<> check_no_other_cluster(Follower& follower, PgConnection& connection, st
               "another cluster follows {0} with the same slot, as after a restore. To take its place, stop its "
               "follower first. To follow beside it, run `tallyhost source forget {1} {2}`, and give --copy-again once",
               printable(follower.name()), follower.table().name(), load::shell_word(follower.name()));
+}
+
+// False if its table is still locked at `end`. Each wait is too short to make another the victim of a deadlock.
+Result<bool> empty_publication(PgConnection& connection, const std::string& name, Clock::time_point end) {
+  const std::string literal = TH_TRY(connection.literal(name));
+  const auto list = [&] {
+    return connection.run(
+        "SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE "
+        "quote_ident(pubname) = {} ORDER BY prrelid",
+        literal);
+  };
+  while (true) {
+    const auto tables = TH_TRY(list());
+    if (tables.empty()) return true;
+    const auto removed = connection.run("SET LOCAL lock_timeout = '50ms'; ALTER PUBLICATION {} DROP TABLE ONLY {}",
+                                        name, tables[0].at(0));
+    if (removed || TH_TRY(list()) != tables) continue;  // The table may have been renamed or dropped.
+    if (removed.error().reason != kPgLocked) return std::unexpected(removed.error());
+    if (Clock::now() >= end) return false;
+    pause_for(50ms);
+  }
+}
+
+// False if a write that is under way now may still be so at `end`. Only some roles see that a transaction is idle.
+Result<bool> await_writes(PgConnection& connection, Clock::time_point end) {
+  constexpr std::string_view kWrites =
+      "pg_locks JOIN pg_stat_activity USING (pid) JOIN pg_class c ON c.oid = relation WHERE mode = 'RowExclusiveLock' "
+      "AND relkind IN ('r', 'p') AND datname = current_database() AND starts_with(state, 'idle') IS NOT TRUE";
+  for (const auto& row : TH_TRY(connection.run("SELECT DISTINCT virtualtransaction FROM {}", kWrites))) {
+    for (; TH_TRY(connection.has_row("{} AND virtualtransaction = '{}'", kWrites, row.at(0))); pause_for(50ms))
+      if (Clock::now() >= end) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -92,8 +127,13 @@ Result<> PgSlots::drop_others(const std::string& kept) const {
   };
   for (const auto& row : TH_TRY(list("slot_name", "pg_replication_slots")))
     std::ignore = TH_TRY(connection_->run("DROP_REPLICATION_SLOT {} WAIT", row.at(0)));
-  for (const auto& row : TH_TRY(list("pubname", "pg_publication")))
-    std::ignore = TH_TRY(connection_->run("DROP PUBLICATION IF EXISTS {}", row.at(0)));
+  // An update lists its table's publications and then looks each up, and fails if one has gone between the two. So a
+  // publication outlasts every write that may have listed it. Rather than hold up the stream, it stays for later.
+  const Clock::time_point end = kept.empty() ? Clock::time_point::max() : Clock::now() + kLongestWaitToUnpublish;
+  for (const auto& row : TH_TRY(list("pubname", "pg_publication"))) {
+    if (TH_TRY(empty_publication(*connection_, row.at(0), end)) && TH_TRY(await_writes(*connection_, end)))
+      std::ignore = TH_TRY(connection_->run("DROP PUBLICATION IF EXISTS {}", row.at(0)));
+  }
   return {};
 }
 
