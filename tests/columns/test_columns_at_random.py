@@ -43,6 +43,7 @@ class Model:
     rows: dict[tuple[int, int], Row] = field(default_factory=dict)
     service: Service | None = None
     indexed: int | None = None
+    former_names: set[tuple[int, str]] = field(default_factory=set)  # With their columns' tags.
 
     def __post_init__(self) -> None:
         self.k, self.n, self.at = (self.named(name) for name in ("k", "n", "at"))
@@ -52,6 +53,9 @@ class Model:
 
     def named(self, name: str) -> Column:
         return next(column for column in self.columns if column.name == name)
+
+    def was_of_another(self, name: str, column: Column | None = None) -> bool:
+        return any((other.tag, name) in self.former_names for other in self.columns if other is not column)
 
     def schema(self) -> dict[str, Any]:
         indexes = [column.name for column in self.columns if column.tag == self.indexed]
@@ -205,8 +209,11 @@ class Run:
             return changed.result()
 
     def rename_to(self, column: Column, name: str) -> None:
-        old = column.name
-        self.beside_traffic(lambda: rename(self.cluster, "fees", old, name, REUSE), self.new_row()).ok()
+        old, query = column.name, REUSE if self.model.was_of_another(name, column) else ""
+        if query:
+            assert refusal(rename(self.cluster, "fees", old, name)) == (409, "breaks_writer")
+        self.beside_traffic(lambda: rename(self.cluster, "fees", old, name, query), self.new_row()).ok()
+        self.model.former_names.add((column.tag, old))
         column.name = name
 
     def free_name(self) -> str:
@@ -223,12 +230,13 @@ class Run:
             self.rename_to(other, names[0])
             self.rename_to(one, names[1])
 
-    def put(self, change: Callable[[Model], None]) -> Response:
-        wanted = copy.deepcopy(self.model)
+    def put(self, change: Callable[[Model], None], *, reuses_name: bool = False) -> Response:
+        wanted, path = copy.deepcopy(self.model), "/v1/tables/fees"
         change(wanted)
-        answer = self.beside_traffic(
-            lambda: self.cluster.retrying("PUT", f"/v1/tables/fees{REUSE}", wanted.schema()), self.new_row()
-        )
+        if reuses_name:
+            assert refusal(self.cluster.retrying("PUT", path, wanted.schema())) == (409, "breaks_writer")
+            path += REUSE
+        answer = self.beside_traffic(lambda: self.cluster.retrying("PUT", path, wanted.schema()), self.new_row())
         if answer.status == 200:
             change(self.model)
         return answer
@@ -247,7 +255,8 @@ class Run:
 
     def add(self) -> None:
         column = Column(self.free_name(), self.draw.choice(["int32", "int32", "string"]), nullable=True)
-        self.put(lambda model: model.columns.append(copy.copy(column))).ok()
+        reuses_name = self.model.was_of_another(column.name)
+        self.put(lambda model: model.columns.append(copy.copy(column)), reuses_name=reuses_name).ok()
 
     def index(self) -> None:
         fit = [each.tag for each in self.model.columns if each.type.startswith("int") and each is not self.model.k]
@@ -275,10 +284,11 @@ class Run:
         (self.folder / "schema.json").write_text(json.dumps(model.schema()))
         (self.folder / "rows.json").write_text(self.body_of(list(model.rows.values())))
         load = ("load", "fees", self.folder / "rows.json", "--replace", "--schema", self.folder / "schema.json")
-        if (first := self.cluster.cli(*load, check=False)).returncode != 0:
-            assert "--reuse-names" in first.stderr
+        if model.was_of_another(fresh.name):
+            refused = self.cluster.cli(*load, check=False)
+            assert refused.returncode != 0 and "--reuse-names" in refused.stderr, refused.stderr
             alter(self.cluster, "fees", fresh.name, REUSE, type="int32").ok()
-            self.cluster.cli(*load)
+        self.cluster.cli(*load)
         for key, body, _ in self.keyed[-1:]:
             assert self.post("rows", body, key).status in (400, 422)
         self.keyed.clear()
