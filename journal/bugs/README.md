@@ -49,6 +49,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A rolling restart of busy hosts misses calls](rolling-restart-misses-calls.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
+- [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
 - [Small writes outrun an archive, and leave times that cannot be restored](small-writes-outrun-the-archive.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
