@@ -62,6 +62,19 @@ TEST_F(Fleet, MissesNoCallWhileHostsLoseMostOfTheirTime) {
   EXPECT_LE(outcome.median, 100ms);
 }
 
+TEST_F(Fleet, MissesNoCallOnSharedMachinesThatAreSlowInClumps) {
+  const Load load{.calm = 100, .phases = {{100, 12s}}, .hedges = true, .fault = LoadFault::clumped_theft};
+  const LoadOutcome outcome = offer({.hosts = 42, .is_fleet = true, .subrequest = 3200us}, load).value();
+  EXPECT_EQ(outcome.missed(), 0U) << describe(outcome, 200);
+}
+
+TEST_F(Fleet, MissesNoCallWhileSixHostsRestartInTurn) {
+  const Load load{.calm = 200, .phases = {{200, 15s}}, .fault = LoadFault::rolling_restart};
+  const LoadOutcome outcome = offer({.hosts = 6, .is_fleet = true, .subrequest = 2000us}, load).value();
+  EXPECT_EQ(outcome.missed(), 0U) << describe(outcome, 400);
+  EXPECT_GE(outcome.elections, 2 * 24U) << "each partition has left and come back";
+}
+
 // A known issue, so this fails once no call is missed: journal/bugs/slow-machines-make-calls-late.md.
 TEST_F(Fleet, StillMissesCallsOnSharedMachinesThatAreSlowInClumps) {
   const Load load{.calm = 100, .phases = {{100, 12s}}, .hedges = true, .fault = LoadFault::clumped_theft};
