@@ -54,7 +54,6 @@ class Nodes {
   Replicas& operator[](NodeId node) { return *running_.at(node); }
   bool up(NodeId node) { return world.host(node).up(); }
   Instant now(NodeId node) const { return loops_.at(node)->now(); }
-  Loop& loop(NodeId node) { return *loops_.at(node); }
   Member member(NodeId node) const { return members_.at(node); }
   std::vector<Member> members(const std::vector<NodeId>& nodes) const;
 
@@ -89,7 +88,7 @@ class Nodes {
   History history_;
   std::map<std::pair<GroupId, Term>, Member> leaders_;
   std::map<NodeId, Replicas*> running_;
-  std::map<NodeId, Loop*> loops_;
+  std::map<NodeId, const Loop*> loops_;
   std::map<NodeId, Member> members_;
 
  public:

@@ -1,7 +1,6 @@
 #include "replica/nerves.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/check.h"
 
@@ -12,11 +11,6 @@ namespace {
 constexpr int kLongestCountedStop = 2;
 constexpr int kLostUntilStutter = 4;
 constexpr Duration kLatenessLasts = 2s;
-
-constexpr Duration kTimeInALoopShare = 400ms;
-constexpr std::uint32_t kFullLoopPercent =
-    75;                                   // Admission keeps a loop that is the bottleneck from getting much fuller.
-constexpr double kFullerThanPeers = 1.5;  // Two peers then have room for half of its work each.
 
 constexpr Duration kStallsRecurWithin = 30min;  // A host of a fleet sees only the stalls of its few peers.
 constexpr Duration kShortageRecursWithin = 5s;  // Meanwhile a pause would cost calls.
@@ -38,21 +32,6 @@ bool Nerves::note_tick(Instant now, Duration absence) {
   lost_ = std::min(lost, kLostUntilStutter * heartbeat);
   if (lost > kLongestCountedStop * heartbeat) late_until_ = now + kLatenessLasts;
   return lost > lost_;
-}
-
-void Nerves::note_rest(Instant now, Duration rested) {
-  const Duration time = now - std::exchange(rest_noted_at_, now);
-  const Duration rest = rested - std::exchange(rested_, rested);
-  if (time <= 0us) return;
-  const double share = std::clamp(1 - rest * 1.0 / time, 0.01, 1.0);
-  // One long stop is a pause, for elections to deal with.
-  loop_share_ += (share - loop_share_) * std::min(time * 1.0 / kTimeInALoopShare, 0.25);
-}
-
-std::uint32_t Nerves::loop_percent() const { return static_cast<std::uint32_t>(std::ceil(100 * loop_share_)); }
-
-bool Nerves::is_fuller_than(std::uint32_t peers_percent) const {
-  return loop_percent() >= kFullLoopPercent && loop_percent() >= kFullerThanPeers * peers_percent;
 }
 
 void Nerves::note_silence(NodeId node, std::size_t peers, Duration silence, Instant now) {

@@ -24,14 +24,6 @@ class Nerves {
   // Whether it has lately been half way there.
   bool is_late(Instant now) const { return now < late_until_; }
 
-  // At each tick of a node that holds no partition, with Loop::rested(). Such a node's calls all pass through its loop.
-  void note_rest(Instant now, Duration rested);
-  void forget_rest() { loop_share_ = 0; }
-  // Of the last half second, stolen time included. At least 1 after note_rest().
-  std::uint32_t loop_percent() const;
-  // Whether calls queue for this loop, while the typical peer's has room for its part of them.
-  bool is_fuller_than(std::uint32_t peers_percent) const;
-
   // One of this many peers, or this node, runs after this much silence.
   void note_silence(NodeId node, std::size_t peers, Duration silence, Instant now);
   bool is_stall(Duration silence) const { return silence > 2 * limits_.heartbeat_interval; }
@@ -48,9 +40,6 @@ class Nerves {
   const Limits& limits_;
   Instant ticked_at_;
   Duration lost_{};
-  Instant rest_noted_at_;
-  Duration rested_{};
-  double loop_share_ = 0;
   Instant late_until_ = Instant::min();
   std::map<NodeId, Instant> false_alarms_;
   int level_ = 0;

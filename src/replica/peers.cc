@@ -50,25 +50,6 @@ bool Peers::most_are_on_time() const {
   return lead > 0;
 }
 
-// A gateway that loses half of its time to other tenants is never stopped for long, and lags only once it is far
-// behind.
-bool Peers::is_fullest_gateway() {
-  const auto is_partition = [](const auto& entry) { return kind_of(entry.first) == GroupKind::partition; };
-  if (std::ranges::any_of(groups_.all(), is_partition)) {
-    nerves_.forget_rest();
-    return false;
-  }
-  nerves_.note_rest(env_.loop.now(), env_.loop.rested());
-  if (!nerves_.is_fuller_than(0)) return false;
-  int with_room = 0;
-  int without = 0;
-  for (const auto& [member, peer] : peers_) {
-    if (!watched(peer) || peer.loop_percent == 0) continue;
-    ++(!peer.suspected && !peer.unwilling && nerves_.is_fuller_than(peer.loop_percent) ? with_room : without);
-  }
-  return with_room >= 2 && with_room > without;
-}
-
 void Peers::note_silence(NodeId node, Duration silence) {
   if (!nerves_.is_stall(silence)) return;
   const auto shares_groups = [](const auto& one) { return !one.second.mine.empty() || !one.second.theirs.empty(); };
@@ -137,7 +118,6 @@ void Peers::receive(Peer& from, Batch& batch) {
   from.unwilling = batch.unwilling;
   from.cold = batch.cold;
   from.is_late = batch.is_late;
-  from.loop_percent = *batch.loop_percent;
   const Duration left_out = std::exchange(from.pace, *batch.pace).gives_half ? env_.limits.heartbeat_interval : 0us;
   if (std::exchange(from.room, batch.room) != batch.room) touch_led_groups(from);
 
@@ -241,12 +221,6 @@ Instant Peers::judge(Duration absence) {
     TH_PROBE("replica.stuttered");
     stutters_until_ = now + kStutterLasts;
   }
-  if (is_fullest_gateway()) {
-    TH_PROBE("replica.gateway_full");
-    if (!stutters_alone())
-      log::warn("this node's loop is far fuller than its peers', so it hands over its leaderships");
-    stutters_until_ = now + kStutterLasts;
-  }
   const Duration patience = nerves_.patience();
   Instant next = Instant::max();
   for (auto& [member, peer] : peers_) {
@@ -340,7 +314,6 @@ void Peers::send(Peer& peer) {
               .items = peer.items};
   if (std::exchange(peer.send_claims, false)) batch.claims = peer.mine;
   batch.pace.set(env_.level, {.takes_half = nerves_.takes_half_pace(), .gives_half = gets_half(peer)});
-  batch.loop_percent.set(env_.level, nerves_.loop_percent());
   bus_.send(peer.member.node, batch);
   peer.items.clear();
   peer.due = false;

@@ -19,7 +19,6 @@ struct Peer {
   bool cold = false;
   bool is_late = false;
   Pace pace;
-  std::uint32_t loop_percent = 0;
   Room room = Room::ample;
   Instant late_until;  // It was slow to acknowledge entries, so others get them first.
 
@@ -65,8 +64,7 @@ class Peers {
   // Whether it has been suspected for so long that a leader should stop counting on it.
   bool gone(const Peer& peer) const;
   bool any_gone_or_dissenting() const;
-  // Whether this node keeps being stopped or is a gateway with a full loop, while most of those that it watches are
-  // not.
+  // Whether this node keeps being stopped, while most of those that it watches are not.
   bool stutters_alone() const { return env_.loop.now() < stutters_until_; }
 
   // The round that the next Batch will carry. No message has carried it yet.
@@ -96,7 +94,6 @@ class Peers {
   bool watched(const Peer& peer) const { return !peer.mine.empty() || (!peer.theirs.empty() && !peer.suspected); }
   bool gets_half(const Peer& peer) const { return is_thrifty_ && peer.pace.takes_half && !peer.suspected; }
   bool most_are_on_time() const;
-  bool is_fullest_gateway();
   void note_silence(NodeId node, Duration silence);
   void start_watching(Peer& peer);
   void mark_due(Peer& peer);

@@ -62,7 +62,6 @@ struct Batch {
   Echo echo;
   std::string_view items;
   Since<4, Pace> pace;
-  Since<4, std::uint32_t> loop_percent;  // See Nerves. Zero unless the sender is a gateway.
 };
 
 // Appends too large to go before heartbeats and fences. The reply only makes room for the next.

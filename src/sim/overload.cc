@@ -205,11 +205,6 @@ class Trial {
             std::array{LoadFault::theft, LoadFault::long_tail, LoadFault::clumped_theft, LoadFault::theft_and_zone},
             load_.fault))
       rob();
-    if (load_.fault == LoadFault::gateway_robbed) {
-      fake::Pace& pace = bed_.host(gateway).pace;
-      pace.loop_task *= 2;
-      pace.loop_kibibyte *= 2;
-    }
     if (load_.fault == LoadFault::relay_link_cut) bed_.net().cut(gateway, host);
     if (load_.fault == LoadFault::gateway_link_cut) bed_.net().cut(gateway, gateway.next());
     if (load_.fault == LoadFault::relay_connection_stalled) stall_connection(gateway, host);
@@ -382,9 +377,6 @@ std::vector<std::pair<std::string, Load>> load_cases(double goodput) {
   for (const auto& [name, rate] : {std::pair("spikes", peak), std::pair("high-spikes", high_peak)}) {
     cases.push_back({name, {rate, {{3 * rate, 500ms}, {rate, 4500ms}, {3 * rate, 500ms}, {rate, 4500ms}}}});
   }
-  cases.push_back(
-      {"gateway-robbed",
-       {.calm = goodput / 2, .phases = {{goodput / 2, 10s}}, .hedges = true, .fault = LoadFault::gateway_robbed}});
   cases.push_back({"burst", {1, {{50 * goodput, 10ms}, {1, 990ms}}}});
   for (const auto& [name, fault] :
        {std::pair("host-killed", LoadFault::host_killed), std::pair("host-paused", LoadFault::host_paused),

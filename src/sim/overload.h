@@ -37,7 +37,6 @@ enum class LoadFault : std::uint8_t {
   clumped_theft,   // Half of the spells strike within two ids of another.
   theft_and_zone,  // One zone's hosts are killed first.
   gateway_paused,
-  gateway_robbed,    // Its loop takes twice as long for everything.
   relay_link_cut,    // Between one gateway and one host.
   gateway_link_cut,  // Between two gateways.
   // One connection stands for over a second, as TCP does after a few losses in a row. The pair's other lanes go on.
