@@ -12,7 +12,8 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [waves.md](waves.md) | how calls share their messages to hosts | Current |
 | [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines | Current |
 | [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile | Current |
-| [where-the-time-goes.md](where-the-time-goes.md) | where the time goes with 40 billion rows on 300 machines | Current |
+| [month-on-300.md](month-on-300.md) | where the time goes at the peak on 300 machines, beside a bare fan-out | Current |
+| [where-the-time-goes.md](where-the-time-goes.md) | the same for 0.9.0, with all 40 billion rows | Current for the load, the disks and faults |
 | [first-full-size-run.md](first-full-size-run.md) | the same before lending, witnesses and riding writes | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [messages-on-a-host.md](messages-on-a-host.md) | where a real host's core goes, and waves that carry the fence and small writes | Current |
 | [fewer-messages.md](fewer-messages.md) | a gateway's cost for each part, heartbeats at half pace, and a cut that heals link by link | Current |
