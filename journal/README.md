@@ -17,7 +17,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [first-full-size-run.md](first-full-size-run.md) | the same before lending, witnesses and riding writes | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [messages-on-a-host.md](messages-on-a-host.md) | where a real host's core goes, and waves that carry the fence and small writes | Current |
 | [fewer-messages.md](fewer-messages.md) | a gateway's cost for each part, heartbeats at half pace, and a cut that heals link by link | Current |
-| [after-a-spell.md](after-a-spell.md) | why misses outlasted a slow host; the window's return, and a gateway whose loop is full | Current |
+| [after-a-spell.md](after-a-spell.md) | why misses outlasted a slow host; the window's return, and a gateway whose loop is full | Current, but for that gateway's hand-over: its code is in 0ba8c4ba |
 | [year-on-fifty.md](year-on-fifty.md) | what 6.7 billion rows on 50 machines showed | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [earlier-fleets.md](earlier-fleets.md) | short windows on 12 to 1,000 nodes, before 0.3.0 | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [scheduling.md](scheduling.md) | how routes share workers, and when a call is refused | Replaced by [one-admission.md](one-admission.md) and [shapes.md](shapes.md) |

@@ -45,3 +45,5 @@ Gateways now tell each other in their heartbeats how busy their loops are. One t
 
 **No gain is measured.** A unit test shows the hand-over within a second. The simulator's `gateway-robbed` missed 8 and 31 calls with the rule, and 2 and 33 without: its slow loop has long turns, which the older rule for stops already sees.
 One window still serves all coordinators, so until the hand-over a slow one delays the calls of the others.
+
+**It was taken out again,** since [two](bugs/rolling-restart-misses-calls.md) [fault tests](bugs/slow-machines-make-calls-late.md) failed with it. 0ba8c4ba has the code. It acted 65 times in [the second run on 300 machines](month-on-300.md), so it is worth timing there with and without.

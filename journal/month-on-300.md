@@ -14,6 +14,7 @@ The first run left a second question for a new set of machines: **do its spells 
 
 **Nearly. 99.67% of the peak was on time for 15 minutes, where the target is 99.9%.** The bare fan-out missed nothing just before and after, so twice its misses is no way out. The three thirds of the run had 99.19%, 99.89% and 99.95%.
 That is one run of 88188187 with default settings, behind six gateways of eight cores, with no host drained. It began two minutes after the load. We searched for no lower rate that holds.
+**That build had a rule which the release lacks:** a gateway whose loop was full [handed over](after-a-spell.md#a-robbed-gateway), 65 times in this run. Without it the share on time may be lower.
 
 It does not compare directly with the year's 46%. These hosts lost 4% of their time to other tenants where those lost 8%, and read their disks 46 times a second where those did 810. The first set lost 7.7%, and had 98.0% with an earlier build.
 
@@ -59,7 +60,7 @@ The 5,869 misses fell in 60 seconds and 27 spells. Five spells had over four fif
 1. **A well host that has borrowed becomes the last.** Three hosts were last in 31% of the slowest calls. They had at most 5% stolen, at times led six to eight partitions, and queued for 200-430 ms.
    A change of leaders makes a host add up all [its windows](kept-windows.md) again, and one borrower read its disk 2,000 times a second. [Asking a borrower apart](opened-buckets.md#a-borrowers-kept-windows) was taken out untimed, and should be tried on real hosts.
 2. **The largest spell is not explained.** It cost 2,004 calls, while the host that was most often last in slow calls was 60% idle with nothing stolen. We kept no phases by the second.
-3. **Gateways are robbed too.** One lost 38% of its time over the whole run. They [handed over](after-a-spell.md#a-robbed-gateway) 69 times, and two of the five spells still had calls that found no coordinator.
+3. **Gateways are robbed too.** One lost 38% of its time over the whole run. Although they handed over, two of the five spells still had calls that found no coordinator.
 4. **A spell costs more than its length.** Four misses in five were answers that came late, and not refusals. One window still serves all coordinators.
 5. **The year adds the disk,** which this run did not show.
 
@@ -86,7 +87,7 @@ Only the runs marked * had answers checked. Of the first, the oracle compared 28
 
 | | Outcome |
 |---|---|
-| Over half of its misses followed one gateway that had half of its time stolen | A full gateway now hands over, and [the window comes back at once](after-a-spell.md) |
+| Over half of its misses followed one gateway that had half of its time stolen | In the second run a full gateway handed over, and [the window came back at once](after-a-spell.md). The hand-over has since been taken out |
 | Well borrowers passed leaders on in chains | [They lend nothing for 2 s](six-peers.md), and a robbed host lends before it is full |
 | A longer `call_wait_target` | No gain |
 | ThinLTO with `-march=x86-64-v2` for the five modules that scan, alone and with a profile of this very mix | On `share`, side by side on a very busy machine, twice: 229 and 244 µs a call without, 234 and 250 with ThinLTO, and 226 and 205 with both. That is within the noise, as [before](relay-turns.md), so neither is used |
