@@ -81,7 +81,7 @@ All are `history` with its writes, and clients repeat a silent call after 400 ms
 | | **The peak** * | 900 | **99.674%** | 152; 582 |
 | | The fan-out | 50 | 100% | 84; 334 |
 
-Only the runs marked * had answers checked. Of the first, the oracle compared 283 in full, 1,375 with bounds and 1,402 for their order. CHECK2 **None was wrong.** No fault was made. The two sets took 125 and 175 core-hours.
+Only the runs marked * had answers checked. Of the first, the oracle compared 283 in full, 1,375 with bounds and 1,402 for their order. Of the second it was 293, 1,422 and 1,345. **None was wrong.** No fault was made. The two sets took 125 and 175 core-hours.
 
 ## What the first run changed, and what failed
 
