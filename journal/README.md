@@ -198,6 +198,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [cost-of-0.8.md](cost-of-0.8.md) | what the fixes of 0.8.0 cost: nothing that shows at 2,000 calls/s |
 | [cost-of-0.9.md](cost-of-0.9.md) | the same for staging, the new admission and stored sums |
 | [cost-of-0.10.md](cost-of-0.10.md) | the same for the fixes of 0.10.0 |
+| [speed-of-0.10.md](speed-of-0.10.md) | a host, its variants and a rack, in turn with 0.9.0 |
 | [upgrade-to-level-3.md](upgrade-to-level-3.md) | the upgrade from 0.8.0, tried with the real programs |
 | [promise-check.md](promise-check.md) | the independent check of the promises, and each of its runs |
 | [promise-check-0.3.md](promise-check-0.3.md) | the 77 promises, and their verdicts before and after the fixes of 0.3.0 |
