@@ -47,6 +47,7 @@ void Cpu::run_soon() {
 
 void Cpu::enter() {
   Thread& thread = *current;
+  const DiskWaitListener outermost(nullptr);  // That of resume() ends with the thread's first turn.
   thread.task();
   thread.task = nullptr;
 }
