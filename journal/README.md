@@ -56,6 +56,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [edited-filters.md](edited-filters.md) | coarse sums first for a new filter, steps where windows end, and what keeps reports late | Current |
 | [menu.md](menu.md) | who chooses the filters that have sums, and how replicas keep them | Current |
 | [background-work.md](background-work.md) | one budget for all that can wait, and memory lost in huge pages | Current |
+| [widened-windows.md](widened-windows.md) | a host that borrows a partition adds up only that one | Current |
 | [opened-buckets.md](opened-buckets.md) | opened keys that stay with a window, and guesses that spare a top its second run | Current |
 | [kept-windows.md](kept-windows.md) | moving a window's sums by the rows that differ, and what a first reading still costs | Current |
 | [batches-and-slow-disks.md](batches-and-slow-disks.md) | like calls in a row, cheaper lists, and a slow disk that holds up only its own calls | Current |

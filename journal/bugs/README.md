@@ -1171,4 +1171,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A call's 504 comes just before its deadline, and its retry is late](a-504-comes-before-the-deadline.md)
 - [A purge left files of sums after one error of the disk](failed-drop-keeps-sums.md)
 - [A kept window could outlive a purge](window-put-back-after-a-purge.md)
+- [A kept window could hold erased values after a purge](a-window-outlasts-a-purge.md)
+- [Many busy partitions cost a host all its kept windows](many-trails-drop-all-windows.md)
+- [A host that borrowed a leader became the last](a-borrower-adds-up-all-its-windows-again.md)
 - [The counts of cuts took up to 0.8 MB for each partition and table](counts-of-cuts-take-memory.md)

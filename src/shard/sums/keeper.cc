@@ -438,7 +438,7 @@ void Keeper::purge(Done<> done) {
 
 void Keeper::purge_sums(Done<> done) {
   offload(
-      env_, Pool::storage, [&shelf = shelf_] { return shelf.windows().clear(), shelf.stored_tables(); },
+      env_, Pool::storage, [&shelf = shelf_] { return shelf.windows().purge(), shelf.stored_tables(); },
       [this, done = std::move(done)](Result<std::vector<Name>> names) mutable {
         if (!names) return done(std::unexpected(std::move(names).error()));
         for (const Name& name : *names) kept_.try_emplace(name);

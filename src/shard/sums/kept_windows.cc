@@ -13,6 +13,8 @@ constexpr std::uint64_t kOneIn = 16;
 // Of that, for each: 640 KiB, or the memory tables of some thousand rows.
 constexpr std::uint64_t kTrailsOneIn = 128;
 constexpr std::uint64_t kLeastTrailBytes = 64_KiB;
+// A full trail, with its copies and what its journal holds, takes so many times that. Many trails so get less each.
+constexpr std::uint64_t kFullTrail = 4;
 constexpr std::uint64_t kLeastCapacityBytes = 1_KiB;
 // Those that go first are those whose lives end first.
 constexpr Duration kLife = 3min;
@@ -22,6 +24,8 @@ constexpr Duration kTendEvery = 30s;
 // On either side. A day, a week and a month may start together, and so may those of several zones.
 constexpr int kMostNeighbours = 6;
 constexpr std::size_t kMostSliding = 8;
+// Calls for some of a cluster's partitions give a host of four up to fifteen.
+constexpr std::size_t kMostSets = 32;
 constexpr std::size_t kMostPrefetchedBytes = 1_KiB;
 constexpr std::size_t kBookkeepingBytes = 160;
 
@@ -29,7 +33,21 @@ std::uint64_t distance(std::int64_t one, std::int64_t other) {
   return rows::Range{std::min(one, other), std::max(one, other)}.spread();
 }
 
+void add_trail(KeptWindows::Place& place, std::shared_ptr<Trail> trail) {
+  place.name = rows::mix_key(place.name, static_cast<std::int64_t>(trail->id()));
+  place.trails.push_back(std::move(trail));
+}
+
 }  // namespace
+
+std::unique_ptr<KeptWindow> KeptWindow::among(std::span<const bool> has) const {
+  auto copy = std::make_unique<KeptWindow>(KeptWindow{
+      .window = window, .reach = reach, .slides = slides, .legend = legend, .values = values, .layout = layout});
+  const Mark* mark = marks.data();
+  for (const bool is_own : has) copy->marks.push_back(is_own ? *mark++ : Mark());
+  if (layout && !layout->tops().empty()) copy->tops = tops.among(*layout, has);
+  return copy;
+}
 
 std::size_t KeptWindow::size_bytes() const {
   return sizeof *this + kBookkeepingBytes + marks.size() * sizeof(Mark) + legend.capacity() +
@@ -53,20 +71,72 @@ std::uint64_t KeptWindows::capacity_bytes() const {
   return std::min<std::uint64_t>(env_.limits.partial_cache_bytes / kOneIn, confined_bytes_);
 }
 
-KeptWindows::Place KeptWindows::find(std::uint64_t family, std::span<const rows::TableVersion* const> tables) {
+std::optional<KeptWindows::Place> KeptWindows::find(std::uint64_t family,
+                                                    std::span<const rows::TableVersion* const> tables,
+                                                    Instant read_since) {
   const Instant now = env_.loop.now();
-  const std::uint64_t trail_bytes = std::max(env_.limits.partial_cache_bytes / kOneIn / kTrailsOneIn, kLeastTrailBytes);
-  Place place{.family = family};
+  Place place{.family = family, .read_since = read_since};
   const std::lock_guard lock(mutex_);
+  if (read_since <= purged_at_) return std::nullopt;
+  const std::uint64_t one_in = std::max(kTrailsOneIn, kFullTrail * std::max(trails_.size(), tables.size()));
+  place.trail_bytes = std::max(env_.limits.partial_cache_bytes / kOneIn / one_in, kLeastTrailBytes);
   for (const rows::TableVersion* table : tables) {
     Followed& followed = trails_[table->journal.get()];
-    if (!followed.trail) followed.trail = std::make_shared<Trail>(++last_trail_, *table, trail_bytes);
+    if (!followed.trail) followed.trail = std::make_shared<Trail>(++last_trail_, *table, place.trail_bytes);
     followed.used = now;
-    place.name = rows::mix_key(place.name, static_cast<std::int64_t>(followed.trail->id()));
-    place.trails.push_back(followed.trail);
+    add_trail(place, followed.trail);
   }
-  if (!std::exchange(is_tended_, true)) env_.loop.post([this] { next_tending_.start(kTendEvery, [this] { tend(); }); });
+  note_set(place);
+  tend_soon();
   return place;
+}
+
+void KeptWindows::tend_soon() {
+  if (!std::exchange(is_tended_, true)) env_.loop.post([this] { next_tending_.start(kTendEvery, [this] { tend(); }); });
+}
+
+void KeptWindows::note_set(const Place& place) {
+  auto set = std::ranges::find(sets_, place.name, &Set::name);
+  if (set == sets_.end()) {
+    if (sets_.size() == kMostSets) sets_.pop_back();
+    set = sets_.insert(sets_.end(), {place.name});
+    for (const auto& trail : place.trails) set->trails.push_back(trail->id());
+  }
+  std::rotate(sets_.begin(), set, set + 1);
+}
+
+// The largest first.
+std::vector<KeptWindows::Place> KeptWindows::parts_of(const Place& place) {
+  std::vector<Place> parts;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [name, trails] : sets_) {
+    if (trails.size() >= place.trails.size() || 2 * trails.size() < place.trails.size() ||
+        !windows_.contains({place.family, name}))
+      continue;
+    Place part{.family = place.family, .read_since = place.read_since};
+    for (const auto& trail : place.trails) {
+      if (part.trails.size() < trails.size() && trails[part.trails.size()] == trail->id()) add_trail(part, trail);
+    }
+    if (part.trails.size() == trails.size()) parts.push_back(std::move(part));
+  }
+  std::ranges::stable_sort(parts, std::greater(), [](const Place& part) { return part.trails.size(); });
+  return parts;
+}
+
+std::unique_ptr<KeptWindow> KeptWindows::copy_part(const Place& place, rows::Range window) {
+  for (const Place& part : parts_of(place)) {
+    std::unique_ptr<KeptWindow> kept = take(part, window);
+    if (!kept) continue;
+    absl::InlinedVector<bool, 8> has;
+    for (std::size_t own = 0; const auto& trail : place.trails) {
+      has.push_back(own < part.trails.size() && part.trails[own] == trail);
+      own += has.back() ? 1 : 0;
+    }
+    std::unique_ptr<KeptWindow> copy = kept->among(has);
+    put(part, std::move(kept));
+    return copy;
+  }
+  return nullptr;
 }
 
 KeptWindows::Slot KeptWindows::take_nearest(Windows& windows, Ends ends) {
@@ -124,8 +194,7 @@ void KeptWindows::put(const Place& place, std::unique_ptr<KeptWindow> kept) {
   const Instant now = env_.loop.now();
   std::pair<Ends, Slot> entry{Ends{kept->window.min, kept->window.max}, Slot{kept->reach, now, kept->size_bytes()}};
   const std::lock_guard lock(mutex_);
-  // Its trails have all gone since find(), perhaps for a purge of values that it holds.
-  if (std::ranges::none_of(trails_, [&](const auto& each) { return each.second.trail == place.trails[0]; })) return;
+  if (place.read_since <= purged_at_) return;
   // Otherwise a few large ones would push out all others.
   if (entry.second.size_bytes > capacity_bytes() / 32) return;
   entry.second.wanted_until += kept->is_proven ? kProvenLife : was_seen(kept->window) ? kLikelyLife : kLife;
@@ -142,6 +211,7 @@ void KeptWindows::put(const Place& place, std::unique_ptr<KeptWindow> kept) {
     windows_bytes_ -= entry.second.size_bytes;
   }
   if (windows_bytes_ > capacity_bytes()) shrink_to(capacity_bytes() - capacity_bytes() / 16);
+  tend_soon();
 }
 
 void KeptWindows::shrink_to(std::uint64_t size_bytes) {
@@ -186,8 +256,9 @@ void KeptWindows::tend() {
   if (is_tended_) next_tending_.start(kTendEvery, [this] { tend(); });
 }
 
-void KeptWindows::clear() {
+void KeptWindows::purge() {
   const std::lock_guard lock(mutex_);
+  purged_at_ = env_.loop.now();
   drop_unwanted_by(Instant::max());
   trails_.clear();
 }
@@ -197,11 +268,17 @@ std::uint64_t KeptWindows::size_bytes() const {
   return windows_bytes_ + trails_bytes();
 }
 
-// A window needs the trails of all its partitions.
+// Those that no order has used for the longest go first. Their windows are of no more use, and go in their turn.
 void KeptWindows::fit_trails(std::uint64_t size_bytes) {
   if (trails_bytes() <= size_bytes) return;
-  drop_unwanted_by(Instant::max());
-  trails_.clear();
+  std::vector<std::tuple<Instant, std::uint64_t, const rows::Journal*>> by_use;
+  for (const auto& [journal, followed] : trails_) by_use.emplace_back(followed.used, followed.trail->id(), journal);
+  std::ranges::sort(by_use, std::greater());
+  std::uint64_t total = 0;
+  for (const auto& [used, id, journal] : by_use) {
+    total += trails_.at(journal).trail->size_bytes();
+    if (total > size_bytes) trails_.erase(journal);
+  }
 }
 
 std::uint64_t KeptWindows::trails_bytes() const {

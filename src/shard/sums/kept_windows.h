@@ -19,12 +19,15 @@ class Trail;
 // What the live rows of one window of one family come to, in one version of each of some partitions.
 struct KeptWindow {
   struct Mark {
-    std::uint64_t trail = 0;
+    std::uint64_t trail = 0;  // Zero if the window lacks this partition's rows.
     std::uint64_t position = 0;
     std::uint64_t rows = 0;  // That match.
   };
 
   std::size_t size_bytes() const;
+  // A copy for more partitions. `has` says which of them are its own, in their order.
+  std::unique_ptr<KeptWindow> among(std::span<const bool> has) const;
+  bool is_whole() const { return std::ranges::all_of(marks, &Mark::trail); }
 
   rows::Range window;
   std::uint64_t reach = 0;             // If its two ends have to move farther than this, stored sums cost less.
@@ -48,17 +51,24 @@ class KeptWindows {
     std::uint64_t name = 0;
     std::uint64_t family = 0;
     absl::InlinedVector<std::shared_ptr<Trail>, 8> trails;  // By shard.
+    std::uint64_t trail_bytes = 0;                          // See Trail::Request.
+    Instant read_since;
   };
 
   explicit KeptWindows(Env& env);
 
   bool is_on() const;
-  // The tables are by shard.
-  Place find(std::uint64_t family, std::span<const rows::TableVersion* const> tables);
+  // The tables are by shard, and none was outdated before `read_since`. Nothing if a purge has come since then.
+  std::optional<Place> find(std::uint64_t family, std::span<const rows::TableVersion* const> tables,
+                            Instant read_since);
   // Null unless one is within its reach. No other order gets it until it is put back.
   std::unique_ptr<KeptWindow> take(const Place& place, rows::Range window);
+  // A copy of one that has at least half of the place's partitions, or null. So a host that gains a partition adds up
+  // only that one, and still has its own windows when it has given the partition back.
+  std::unique_ptr<KeptWindow> copy_part(const Place& place, rows::Range window);
   void put(const Place& place, std::unique_ptr<KeptWindow> kept);
-  void clear();
+  // Drops all, and takes no more that are of earlier versions.
+  void purge();
   std::uint64_t size_bytes() const;
 
  private:
@@ -81,9 +91,18 @@ class KeptWindows {
     Instant used;
   };
 
+  // Some partitions that orders have lately had.
+  struct Set {
+    std::uint64_t name = 0;
+    std::vector<std::uint64_t> trails;
+  };
+
   std::uint64_t capacity_bytes() const;
   void tend();
+  std::vector<Place> parts_of(const Place& place);
   // These need the lock.
+  void tend_soon();
+  void note_set(const Place& place);
   std::uint64_t trails_bytes() const;
   void fit_trails(std::uint64_t size_bytes);
   bool was_seen(rows::Range window);
@@ -98,6 +117,8 @@ class KeptWindows {
   mutable std::mutex mutex_;                                                       // Guards the rest.
   absl::flat_hash_map<std::pair<std::uint64_t, std::uint64_t>, Windows> windows_;  // By family and name.
   absl::flat_hash_map<const rows::Journal*, Followed> trails_;
+  std::vector<Set> sets_;  // The latest first.
+  Instant purged_at_ = Instant::min();
   std::array<std::uint32_t, 8192> seen_{};  // Hashes of the ends of windows, whatever their families.
   std::uint64_t last_trail_ = 0;
   std::uint64_t windows_bytes_ = 0;

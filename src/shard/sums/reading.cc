@@ -5,6 +5,7 @@
 #include "base/limits.h"
 #include "rows/block/block_cache.h"
 #include "shard/sums/maker.h"
+#include "shard/sums/menu_demand.h"
 #include "shard/sums/scout.h"
 #include "shard/sums/trail.h"
 #include "shard/timeline/timelines.h"
@@ -95,17 +96,24 @@ Result<WindowPlan> Reading::plan_shard(std::size_t shard, decltype(&WindowPlan::
 }
 
 Result<Reading::Cost> Reading::plan() {
-  if (layout_ != nullptr && !layout_->tops().empty()) tops_.emplace(setup_, *layout_);
+  if (!tops_ && layout_ != nullptr && !layout_->tops().empty()) tops_.emplace(setup_, *layout_);
+  is_unchanged_ = false;
   if (tops_ && PlacedEdges::suits(setup_.program->manifest().stages[setup_.job.stage], *layout_))
     placed_.emplace(env_, setup_, subject_, *layout_, *tables_[0]->layout->shape, misses_);
   Cost cost;
   plans_.reserve(tables_.size());
-  for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
-    if (shard % kShardsAtOnce == 0) {
+  for (std::size_t shard = 0, scouted = 0; shard < tables_.size(); ++shard) {
+    if (tallied_[shard].is_moved) {
+      plans_.emplace_back();
+      cost.summed_rows += static_cast<std::uint64_t>(guess_rows(*tables_[shard]->layout, window_));
+      continue;
+    }
+    if (shard >= scouted) {
+      const std::size_t end = std::min(shard + kShardsAtOnce, tables_.size());
+      for (scouted = shard + 1; scouted < end && !tallied_[scouted].is_moved;) ++scouted;
       TH_TRY(edges_.enter(*tables_[shard]));
-      const auto some = covers_.subspan(shard, std::min(kShardsAtOnce, covers_.size() - shard));
-      edges_.foresee(scout(some, family_, window_), window_);
-      charge(shard, some.size());
+      edges_.foresee(scout(covers_.subspan(shard, scouted - shard), family_, window_), window_);
+      charge(shard, scouted - shard);
     }
     plans_.push_back(TH_TRY(plan_shard(shard, &WindowPlan::with_sums)));
     cost.summed_rows += plans_[shard].summed_rows;
@@ -147,10 +155,12 @@ Result<> Reading::add_live_rows(std::size_t shard, rows::Range orders, Role role
 Result<bool> Reading::list_moves(const KeptWindow& from, const KeptWindows::Place& place) {
   const std::vector<std::uint32_t> columns = timeline::positions_of(setup_.job.inputs[0], *tables_[0]->layout->shape);
   for (std::size_t shard = 0; shard < tables_.size(); ++shard) {
+    tallied_[shard].is_moved = from.marks[shard].trail != 0;
+    if (!tallied_[shard].is_moved) continue;
     const rows::TableVersion& table = *tables_[shard];
     TH_TRY(edges_.enter(table));
     Trail& trail = *place.trails[shard];
-    const Trail::Request request{table, columns, charged_until_};
+    const Trail::Request request{table, columns, charged_until_, place.trail_bytes};
     std::optional<Trail::Patch> patch = trail.patch(request, from.window, from.marks[shard].position);
     if (!patch) return false;
     for (rows::Stretch& stretch : patch->added) add_stretch(shard, std::move(stretch), Role::counted);
@@ -200,7 +210,7 @@ Result<Reading::Moved> Reading::move(KeptWindow& from, const KeptWindows::Place&
   edges_.clear();
   charge(0, tables_.size());
   // Nobody has counted the blocks that lack sums.
-  TH_TRY(settle_peaks(PeakSearch::Scanned::unseen, 4 * most_moved_rows(env_.limits) * tables_.size()));
+  TH_TRY(settle_peaks(/*of_moved=*/true, 4 * most_moved_rows(env_.limits) * tables_.size()));
   if (!misses_.empty()) return Moved::never;
   is_unchanged_ =
       std::ranges::all_of(tallied_, [](const Tallied& it) { return it.added_rows + it.subtracted_rows == 0; });
@@ -261,7 +271,7 @@ Result<> Reading::read_plans(std::size_t first_shard, std::size_t shards) {
   for (std::size_t shard = first_shard; shard < first_shard + shards; ++shard) {
     for (const WindowPlan::Span& span : plans_[shard].spans)
       SeriesReader::prefetch(*span.series, span.summed, span.part->block);
-    TH_TRY(add_edges(shard, plans_[shard]));
+    if (!tallied_[shard].is_moved) TH_TRY(add_edges(shard, plans_[shard]));
   }
   if (placed_) TH_TRY(placed_->add_taken());
   charge(first_shard, shards);
@@ -345,11 +355,13 @@ Result<> Reading::add(const Emitted& emitted) {
   return tops_ && searched_ == nullptr ? tops_->add(emitted, sign_of(role_of(*fed_)), *fed_ / kRoles) : Result<>();
 }
 
-Result<> Reading::settle_peaks(PeakSearch::Scanned scanned, std::uint64_t most_rows) {
-  PeakSearch search(cells_, std::move(peaks_), scanned);
+Result<> Reading::settle_peaks(bool of_moved, std::uint64_t most_rows) {
+  PeakSearch search(cells_, std::exchange(peaks_, {}),
+                    of_moved ? PeakSearch::Scanned::unseen : PeakSearch::Scanned::seen);
   for (std::size_t shard = 0; shard < tables_.size() && !search.is_settled(); ++shard) {
+    if (tallied_[shard].is_moved != of_moved) continue;
     TH_PROBE("sums.peak_in_doubt");
-    if (scanned == PeakSearch::Scanned::unseen) TH_PROBE("sums.moved_window_lost_a_peak");
+    if (of_moved) TH_PROBE("sums.moved_window_lost_a_peak");
     const auto scan = [&](const WindowPlan::Edge& edge, PeakCells& peaks) -> Result<> {
       if (edge.rows.size() > most_rows) return fail(Code::budget, "rows", "a peak lies among too many rows");
       most_rows -= edge.rows.size();
@@ -365,7 +377,8 @@ Result<> Reading::settle_peaks(PeakSearch::Scanned scanned, std::uint64_t most_r
                          std::bind_front(&Edges::locate, &edges_), scan));
     charge(shard);
   }
-  settled_peaks_ = std::move(search).finish();
+  const PeakCells earlier = std::exchange(settled_peaks_, std::move(search).finish());
+  raise_to(settled_peaks_, earlier);
   return {};
 }
 
@@ -415,7 +428,7 @@ Result<bool> Reading::add_up() {
     TH_TRY(read_plans(first, std::min(kShardsAtOnce, plans_.size() - first)));
   if (cells_.has_peaks() && reader_) TH_TRY(peaks_.read(plans_, cells_, *reader_));
   TH_TRY(read_edges());
-  if (misses_.empty()) TH_TRY(settle_peaks(PeakSearch::Scanned::seen, UINT64_MAX));
+  if (misses_.empty()) TH_TRY(settle_peaks(/*of_moved=*/false, UINT64_MAX));
   return misses_.empty();
 }
 

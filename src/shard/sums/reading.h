@@ -12,8 +12,8 @@ namespace th::sums {
 // About half of Scheduler::kLongTask.
 inline constexpr std::uint64_t kDearRows = 2'000'000;
 
-// One try at one order. It adds up the window, either by plan() and add_up() from each partition's records and edges,
-// or by move() from a kept one, and then concludes. One thread.
+// One try at one order. It adds up the window by move() from a kept one, or by plan() and add_up() from records and
+// edges, and then concludes. If the kept one lacks some partitions, the latter two add those. One thread.
 class Reading final : RowSource, EmitSink {
  public:
   struct Cost {
@@ -31,7 +31,7 @@ class Reading final : RowSource, EmitSink {
 
   bool has_tops() const { return tops_.has_value(); }
   Result<Cost> plan();
-  // After plan(), by shard.
+  // After plan(), by shard. That of a moved one is empty.
   std::span<const WindowPlan> plans() const { return plans_; }
   // After plan(): whether it has tallies with so many keys that it takes milliseconds.
   bool is_large() const { return large_.has_value(); }
@@ -51,6 +51,7 @@ class Reading final : RowSource, EmitSink {
     std::uint64_t& counter_of(Role role) { return role == Role::subtracted ? subtracted_rows : added_rows; }
     std::int64_t rows() const { return summed_rows + static_cast<std::int64_t>(added_rows - subtracted_rows); }
 
+    bool is_moved = false;
     std::int64_t summed_rows = 0;
     std::uint64_t added_rows = 0;  // These three are those of edges that passed the filters.
     std::uint64_t subtracted_rows = 0;
@@ -72,7 +73,8 @@ class Reading final : RowSource, EmitSink {
   Result<> read_edges();
   Result<> read_open_buckets();
   Result<> run_function();
-  Result<> settle_peaks(PeakSearch::Scanned scanned, std::uint64_t most_rows);
+  // Of the shards that are moved, or of the others.
+  Result<> settle_peaks(bool of_moved, std::uint64_t most_rows);
   std::span<const abi::Rank> ranks() const;
   Result<Bytes> large_partial();
   Result<OrderRun::Outcome> outcome();

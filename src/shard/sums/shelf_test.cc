@@ -81,10 +81,11 @@ TEST_F(ShelfPurge, RefusesAWindowThatAnOrderHeldMeanwhile) {
     windows.put(place, std::make_unique<KeptWindow>());
     return windows.size_bytes() - before_bytes;
   };
-  const KeptWindows::Place earlier = windows.find(1, tables);
-  windows.clear();
+  const Instant now = host_.env().loop.now();
+  const KeptWindows::Place earlier = windows.find(1, tables, now).value();
+  windows.purge();
   EXPECT_EQ(added_bytes(earlier), 0U);
-  EXPECT_GT(added_bytes(windows.find(1, tables)), 0U);
+  EXPECT_GT(added_bytes(windows.find(1, tables, now + 1us).value()), 0U);
   EXPECT_EQ(added_bytes(earlier), 0U);
 }
 

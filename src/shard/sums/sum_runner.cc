@@ -32,6 +32,12 @@ std::optional<Served> reason_against(const OrderRun::Setup& setup, bool is_on) {
   return std::nullopt;
 }
 
+// Its versions were the latest then, or afterwards.
+Instant read_since(const OrderRun::Setup& setup, const Limits& limits) {
+  const Instant arrived = setup.deadline - Duration(setup.order.time_left_us);
+  return setup.follows_a_plan ? arrived - limits.longest_deadline : arrived;
+}
+
 std::uint64_t rows_within(rows::Range window, std::span<const rows::TableVersion* const> tables) {
   double rows = 0;
   for (const rows::TableVersion* table : tables) rows += guess_rows(*table->layout, window);
@@ -83,6 +89,8 @@ SumRunner::SumRunner(Env& env, Scheduler& scheduler, Shortcut shortcut)
       shelf_(env),
       orders_(env.metrics.counter("sums_orders_total", "Orders that were answered from stored sums")),
       moves_(env.metrics.counter("sums_moved_windows_total", "Orders that started from a kept window")),
+      widenings_(env.metrics.counter("sums_widened_windows_total",
+                                     "Orders that added some partitions to a kept window of the others")),
       scans_(env.metrics.counter("sums_scans_total", "Orders that stored sums might have served, and that scanned")),
       parkings_(env.metrics.counter("sums_parkings_total", "Times that an order was parked for the disk")),
       damage_(env.metrics.counter("sums_damage_total", "Damaged or missing files of sums that orders met")) {}
@@ -197,20 +205,24 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   const bool is_coarse = covers[0]->index->coarse.contains(family);
 
   KeptWindows& windows = shelf_.windows();
-  const bool keeps = windows.is_on() && !is_large;
-  const KeptWindows::Place place = keeps ? windows.find(family, tables) : KeptWindows::Place();
-  if (std::unique_ptr<KeptWindow> kept = keeps ? windows.take(place, subject.window) : nullptr) {
-    Reading reading(env_, setup, subject, family, kept->layout.get(), tables, covers, misses);
+  const std::optional<KeptWindows::Place> place =
+      windows.is_on() && !is_large ? windows.find(family, tables, read_since(setup, env_.limits)) : std::nullopt;
+  std::unique_ptr<KeptWindow> kept = place ? windows.take(*place, subject.window) : nullptr;
+  if (place && !kept) kept = windows.copy_part(*place, subject.window);
+  std::optional<Reading> started;
+  if (kept) {
+    started.emplace(env_, setup, subject, family, kept->layout.get(), tables, covers, misses);
     // Any error shows again without it.
-    const Reading::Moved moved = reading.move(*kept, place).value_or(Reading::Moved::never);
-    if (moved == Reading::Moved::yes) {
+    const Reading::Moved moved = started->move(*kept, *place).value_or(Reading::Moved::never);
+    if (moved == Reading::Moved::yes && kept->is_whole()) {
       TH_PROBE("sums.window_moved");
       moves_.Increment();
       count(/*lacked=*/false);
       kept->is_proven |= !misses.is_retry();
-      return conclude_and_keep(reading, place, std::move(kept));
+      return conclude_and_keep(*started, place, std::move(kept));
     }
-    if (moved == Reading::Moved::not_now) windows.put(place, std::move(kept));
+    if (moved != Reading::Moved::yes) started.reset();
+    if (moved == Reading::Moved::not_now && kept->is_whole()) windows.put(*place, std::exchange(kept, nullptr));
     if (!misses.empty()) return Again::after_the_disk;
   }
 
@@ -219,7 +231,11 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
     for (const auto& cover : covers) rows += rows_of_unmade_stretches(cover->parts, family, subject.window);
     if (must_take_turns(rows)) return count(/*lacked=*/true), Again::after_the_making;
   }
-  Reading reading(env_, setup, subject, family, layout.get(), tables, covers, misses);
+  if (!started) {
+    started.emplace(env_, setup, subject, family, layout.get(), tables, covers, misses);
+    kept = place ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr;
+  }
+  Reading& reading = *started;
   const Reading::Cost cost = TH_TRY(reading.plan());
   if (is_large && !setup.may_run_on && !pending.is_counted) demand_->count_large(subject, tables);
   // A coarse family scans a few blocks in any case, and there are many of them to make for each new one.
@@ -236,8 +252,8 @@ Result<SumRunner::Verdict> SumRunner::read(Pending& pending) {
   if (cost.scanned_rows > std::max(cost.summed_rows, few_rows)) return lacks ? Served::first_call : Served::too_costly;
   if (cost.scanned_rows + rows_for_legends(reading.plans()) > kDearRows && !setup.dear) return Again::as_dear;
   if (!TH_TRY(reading.add_up())) return Again::after_the_disk;
-  return conclude_and_keep(reading, place,
-                           keeps ? std::make_unique<KeptWindow>(KeptWindow{.layout = layout}) : nullptr);
+  if (kept && !kept->is_whole()) widenings_.Increment();
+  return conclude_and_keep(reading, place, std::move(kept));
 }
 
 std::shared_ptr<TableSums> SumRunner::sums_of(const Setup& setup, std::size_t shard) {
@@ -258,11 +274,12 @@ void SumRunner::note_edges(const Setup& setup, const Digest& filters, std::span<
   }
 }
 
-Result<SumRunner::Verdict> SumRunner::conclude_and_keep(Reading& reading, const KeptWindows::Place& place,
+Result<SumRunner::Verdict> SumRunner::conclude_and_keep(Reading& reading,
+                                                        const std::optional<KeptWindows::Place>& place,
                                                         std::unique_ptr<KeptWindow> kept) {
   Result<std::optional<OrderRun::Outcome>> outcome = reading.conclude();
   const bool is_sound = outcome || outcome.error().reason == kTooManyToOpen;
-  if (kept && is_sound && std::move(reading).keep(*kept, place)) shelf_.windows().put(place, std::move(kept));
+  if (kept && is_sound && std::move(reading).keep(*kept, *place)) shelf_.windows().put(*place, std::move(kept));
   if (!outcome) return std::unexpected(std::move(outcome).error());
   return *outcome ? Verdict(**std::move(outcome)) : Again::after_the_disk;
 }

@@ -59,7 +59,7 @@ class SumRunner {
   void submit(std::unique_ptr<Pending> pending);
   Verdict attempt(Pending& pending);
   Result<Verdict> read(Pending& pending);
-  Result<Verdict> conclude_and_keep(Reading& reading, const KeptWindows::Place& place,
+  Result<Verdict> conclude_and_keep(Reading& reading, const std::optional<KeptWindows::Place>& place,
                                     std::unique_ptr<KeptWindow> kept);
   std::shared_ptr<TableSums> sums_of(const Setup& setup, std::size_t shard);
   void note_edges(const Setup& setup, const Digest& filters, std::span<const WindowPlan> plans, bool is_coarse);
@@ -77,6 +77,7 @@ class SumRunner {
   std::deque<std::weak_ptr<const Instant>> parked_;  // Oldest first.
   prometheus::Counter& orders_;
   prometheus::Counter& moves_;
+  prometheus::Counter& widenings_;
   prometheus::Counter& scans_;
   prometheus::Counter& parkings_;
   prometheus::Counter& damage_;

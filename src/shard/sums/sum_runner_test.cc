@@ -56,6 +56,7 @@ class SummingHost : public Host {
   }
   void allow_running_tallies() { may_run_on_ = true; }
   void keep_windows() { keeps_windows_ = true; }
+  void date_orders(std::optional<Instant> arrived) { arrived_ = arrived; }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took. It stops short of slow functions.
@@ -84,14 +85,13 @@ class SummingHost : public Host {
 
   // Returns the rows that the function got, or nothing if the order was a scan.
   std::optional<std::uint64_t> expect_same(const Job& job, const Versions& fenced, bool counted = false) {
-    const auto scan = [this](OrderRun::Setup setup, SumRunner::Done done) {
-      OrderRun::start(env(), scheduler(), std::move(setup), std::move(done));
-    };
+    const auto scan = std::bind_front(&SummingHost::scan, this);
     OrderRun::Setup setup = setup_for(job, fenced);
     setup.counted = counted;
     setup.may_run_on = may_run_on_;
+    if (arrived_) setup.order.time_left_us = (setup.deadline - *arrived_).count();
     const auto run = [&] {
-      if (!keeps_windows_) shelf().windows().clear();
+      if (!keeps_windows_) shelf().windows().purge();
       return world().await<OrderRun::Outcome>([&](auto done) { runners_.back().run(setup, done, scan); });
     };
     const auto outcome = run();
@@ -115,6 +115,38 @@ class SummingHost : public Host {
   }
   std::optional<std::uint64_t> expect_same(const Job& job) { return expect_same(job, versions()); }
 
+  // It leads the partitions whose bits are set, and another host the rest. Returns the rows that the first has read.
+  std::uint64_t expect_same_as_two_hosts(Job job, const Versions& fenced, unsigned led) {
+    const Seen plain = seen(run_plainly(job, fenced), job);
+    if (plain.partial == rows::kBlockRetired) return 0;
+    for (std::uint64_t read_rows = 0;;) {
+      std::vector<Disclosure> disclosures;
+      Seen got{.rows = std::vector<std::uint64_t>(kPartitions)};
+      for (const bool is_own : {true, false}) {
+        OrderRun::Setup setup = setup_for(job, fenced);
+        std::erase_if(setup.shards, [&](const auto& shard) { return ((led >> shard.position & 1) != 0) != is_own; });
+        if (setup.shards.empty()) continue;
+        setup.order.sources = std::popcount(led) == kPartitions ? 1 : 2;
+        auto outcome = world().await<OrderRun::Outcome>(
+            [&](auto done) { runner().run(setup, done, std::bind_front(&SummingHost::scan, this)); });
+        disclosures.push_back(std::move(outcome.disclosure).value());
+        for (std::size_t shard = 0; shard < setup.shards.size(); ++shard) {
+          got.rows[setup.shards[shard].position] = outcome.details[shard].rows;
+          read_rows += is_own ? outcome.details[shard].read_rows : 0;
+        }
+      }
+      std::optional<Bytes> next_forecast;
+      const auto settled = settle(disclosures, job.budget, job.forecast, &next_forecast);
+      if (next_forecast) {
+        job.forecast = *std::move(next_forecast);
+        continue;
+      }
+      got.partial = settled.value().partial;
+      EXPECT_EQ(got, plain) << "stage " << job.stage << " at " << clock() << " with " << led;
+      return read_rows;
+    }
+  }
+
   void copy_blocks() {
     for (const std::string& path : disk().paths()) {
       if (path.ends_with(".block")) copies_[path] = read_file(disk().files(), path).value();
@@ -132,6 +164,10 @@ class SummingHost : public Host {
   }
 
  private:
+  void scan(OrderRun::Setup setup, SumRunner::Done done) {
+    OrderRun::start(env(), scheduler(), std::move(setup), std::move(done));
+  }
+
   std::vector<std::string> put_blocks_back() {
     std::vector<std::string> paths;
     for (const auto& [path, bytes] : copies_) {
@@ -155,6 +191,7 @@ class SummingHost : public Host {
   bool watches_ = false;
   bool may_run_on_ = false;
   bool keeps_windows_ = false;
+  std::optional<Instant> arrived_;
   Demand demand_{env()};
   std::shared_ptr<const Menu> menu_ = std::make_shared<const Menu>();
   std::vector<Family> families_;
@@ -302,6 +339,82 @@ TEST(SumRunner, MovedWindowsAgreeWithAScanThroughEveryChange) {
   EXPECT_GT(probe_counter("sums.moved_window_lost_a_peak"), lost_peaks + 10);
   EXPECT_GT(probe_counter("sums.copy_read"), 300U);
   EXPECT_GT(probe_counter("sums.copy_outdated"), 20U);
+}
+
+TEST(SumRunner, WidenedWindowsAgreeWithAScanThroughChangesOfRowsAndLeaders) {
+  constexpr std::array kAll{"/totals",    "/sums",  "/highs",  "/mixed",  "/seldom-graded", "/by-row",
+                            "/spellings", "/names", "/uneven", "/labels", "/spenders"};
+  double widened = 0;
+  for (std::uint64_t seed = 0; seed < 3 * kAll.size(); ++seed) {
+    SCOPED_TRACE(seed);
+    SummingHost host(seed, seed % 3 == 0 ? 64 : 256);
+    const char* const route = kAll[seed % kAll.size()];
+    host.load(1500);
+    if (seed >= kAll.size()) host.watch_tops();
+    const std::array filters{"", host.random().pick(std::span(kFilters).subspan(1))};
+    for (const char* filter : filters) host.list(job_for(route, filter));
+    std::deque<Versions> earlier{host.versions()};
+    for (int round = 0; round < 15; ++round) {
+      if (round % 3 == 0) host.keep();
+      const std::int64_t length = host.random().one_of({20 + host.below(200), 500 + host.below(2500)});
+      const char* const filter = host.random().pick(filters);
+      const bool slides = host.random().chance(0.7);
+      unsigned led = 1U << host.below(kPartitions);
+      for (int call = 0; call < 5; ++call) {
+        host.world().run_for(host.random().one_of<Duration>({0ms, 300ms}));
+        change_a_little(host, (slides ? host.clock() : 3200) - length);
+        earlier.push_front(host.versions());
+        earlier.resize(std::min<std::size_t>(earlier.size(), 4));
+        const std::int64_t to = slides ? host.clock() + 3 - host.below(8) : 3200 + host.below(3);
+        const Versions& fenced = host.random().chance(0.7) ? earlier[0] : earlier[host.below(std::ssize(earlier))];
+        host.expect_same_as_two_hosts(job_for(route, window(to - length, to) + filter), fenced, led);
+        const unsigned other = 1U << host.below(kPartitions);
+        led = led == other || host.random().chance(0.7) ? led | other : led ^ other;
+      }
+    }
+    widened += host.count("sums_widened_windows_total");
+  }
+  EXPECT_GT(widened, 300);
+}
+
+TEST(SumRunner, AHostThatBorrowsAPartitionAddsUpOnlyThatOne) {
+  for (const char* route : {"/totals", "/spenders", "/labels"}) {
+    SCOPED_TRACE(route);
+    SummingHost host(1, 4096);
+    host.load(20'000, 0);
+    host.watch_tops();
+    host.list(job_for(route, ""));
+    host.keep();
+    const auto read = [&](unsigned led) {
+      return host.expect_same_as_two_hosts(job_for(route, window(3000, 17'000)), host.versions(), led);
+    };
+    const std::uint64_t fresh_rows = read(0b011);
+    host.shelf().windows().purge();
+    const std::uint64_t own_rows = read(0b001);
+    EXPECT_LT(read(0b011), fresh_rows);
+    EXPECT_LT(read(0b001), own_rows);
+  }
+}
+
+TEST(SumRunner, AnOrderFromBeforeAPurgeLeavesNoWindow) {
+  SummingHost host(1, 256);
+  host.keep_windows();
+  host.load(1000, 0);
+  const Job job = job_for("/totals", "");
+  host.list(job);
+  host.insert_labelled(host.clock(), "a secret");
+  host.keep();
+  const Versions fenced = host.versions();
+  host.date_orders(host.env().loop.now());
+  host.erase(host.clock() - 1);
+  host.world().run_for(1ms);
+  host.shelf().windows().purge();
+  ASSERT_TRUE(host.expect_same(job, fenced));
+  EXPECT_EQ(host.shelf().windows().size_bytes(), 0U);
+  host.world().run_for(1ms);
+  host.date_orders(host.env().loop.now());
+  ASSERT_TRUE(host.expect_same(job));
+  EXPECT_GT(host.shelf().windows().size_bytes(), 0U);
 }
 
 TEST(SumRunner, AKeptWindowReadsOnlyTheRowsThatDifferAndKeepsToItsMemory) {

@@ -70,6 +70,19 @@ std::uint64_t TopSum::State::size_bytes() const {
   return total;
 }
 
+TopSum::State TopSum::State::among(const TopLayout& layout, std::span<const bool> has) const {
+  constexpr std::array kOneGroup{true};
+  State copy;
+  copy.packings_ = packings_;
+  std::size_t own = 0;
+  for (const bool is_own :
+       std::ranges::any_of(layout.tops(), &Top::is_local) ? has : std::span<const bool>(kOneGroup)) {
+    TopCells& group = copy.cells_.emplace_back(layout);
+    if (is_own) TH_CHECK(packed_.empty() ? group.add(cells_.at(own++)) : group.add(packed_.at(own++), 1));
+  }
+  return copy;
+}
+
 TopSum::TopSum(const OrderRun::Setup& setup, const TopLayout& layout, bool pools_shards, State state)
     : setup_(setup), layout_(layout), focus_(focus_of(setup.job.forecast)), state_(std::move(state)) {
   const std::size_t groups =

@@ -29,6 +29,8 @@ class TopSum {
    public:
     State() {}  // NOLINT(modernize-use-equals-default): a default argument below needs it.
     std::uint64_t size_bytes() const;
+    // A copy for more shards, with all buckets closed. `has` says which of them are its own, in their order.
+    State among(const TopLayout& layout, std::span<const bool> has) const;
 
    private:
     friend class TopSum;

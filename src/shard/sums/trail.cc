@@ -12,6 +12,8 @@ constexpr std::uint64_t kMostRowsAtOnce = 8192;
 constexpr std::uint64_t kMostReadRowsAtOnce = 128;
 // A change takes about 70 bytes.
 constexpr std::uint64_t kRowsForALoggedOne = 128;
+constexpr std::uint64_t kBytesForALoggedRow = 40;  // Of Request::most_bytes.
+constexpr std::uint64_t kChunksOfALog = 8;
 constexpr std::uint64_t kLeastLoggedRows = 1024;
 constexpr std::uint64_t kMostLoggedRows = 16384;
 constexpr Duration kTrimEvery = 1s;
@@ -31,7 +33,6 @@ rows::Range widened(rows::Range orders, std::uint64_t margin) {
 
 Trail::Trail(std::uint64_t id, const rows::TableVersion& version, std::uint64_t most_bytes)
     : id_(id),
-      most_bytes_(most_bytes),
       reader_(version.journal, version.position, most_bytes),
       log_(version.position),
       position_(version.position),
@@ -77,17 +78,17 @@ bool Trail::is_true_at(Copy& copy, std::uint64_t position) const {
 
 // New rows would soon outdate one that reaches the newest.
 Trail::Copy* Trail::add_copy(const Request& request, rows::Range orders, std::uint32_t most_rows) {
-  const auto& [version, columns, now] = request;
+  const auto& [version, columns, now, most_bytes] = request;
   if (now < may_copy_from_ || orders.max >= version.layout->orders.max) return nullptr;
   may_copy_from_ = now + kBetweenCopies;
   std::erase_if(copies_, [&](const Copy& each) { return each.used + kIdleLifeOfACopy <= request.now; });
-  if (copies_.size() == kMostCopies) return nullptr;
+  if (copies_.size() == kMostCopies || copies_bytes() >= most_bytes) return nullptr;
   timeline::Sheet::Shared sheet = timeline::Sheet::of_version(version, orders, columns_, most_rows);
   if (!sheet) return nullptr;
   // The latest comes first, so that those which the ends have nearly left fall idle.
   const rows::Packed sorted = (*timeline::Sheet::stretch(sheet, {}).columns)[*version.layout->shape->order].values;
   copies_.insert(copies_.begin(), {orders, version.position, version.position, now, sheet, sorted, sheet->rows()});
-  measure();
+  measure(most_bytes);
   return copies_.data();
 }
 
@@ -99,11 +100,13 @@ void Trail::prepare(const Request& request) {
     copies_.clear();
   }
   if (!log_.keeps(request.columns)) log_.widen(*request.version.layout->shape, columns_);
-  if (request.version.position > position_) catch_up(request.version, request.now);
+  if (request.version.position > position_) catch_up(request);
 }
 
-void Trail::catch_up(const rows::TableVersion& version, Instant now) {
+void Trail::catch_up(const Request& request) {
+  const auto& [version, columns, now, most_bytes] = request;
   using enum rows::Change::Kind;
+  log_.limit_chunks(most_bytes / kBytesForALoggedRow / kChunksOfALog);
   std::optional<std::uint64_t> rows = std::exchange(live_rows_, version.live_rows());
   std::uint64_t read_rows = 0;
   for (const rows::Change& change : reader_.take(version.position)) {
@@ -126,21 +129,26 @@ void Trail::catch_up(const rows::TableVersion& version, Instant now) {
   }
   if (now >= trimmed_at_ + kTrimEvery) {
     trimmed_at_ = now;
-    log_.trim(std::clamp(live_rows_ / kRowsForALoggedOne, kLeastLoggedRows, kMostLoggedRows), now);
+    const std::uint64_t logged_rows = std::clamp(live_rows_ / kRowsForALoggedOne, kLeastLoggedRows, kMostLoggedRows);
+    log_.trim(std::min(logged_rows, most_bytes / kBytesForALoggedRow), now);
   }
-  measure();
+  measure(most_bytes);
+}
+
+std::uint64_t Trail::copies_bytes() const {
+  std::uint64_t total = 0;
+  for (const Copy& copy : copies_) total += copy.sheet->size_bytes();
+  return total;
 }
 
 // Long strings may fill it at any time, and then no later call may come.
-void Trail::measure() {
+void Trail::measure(std::uint64_t most_bytes) {
   std::uint64_t total = log_.size_bytes();
-  if (total > 2 * most_bytes_) {
-    log_.trim(0, trimmed_at_);
-    if (log_.size_bytes() > most_bytes_) log_ = timeline::ChangeLog(position_);
+  if (total > 2 * most_bytes) {
+    log_.shrink_to(2 * most_bytes);
     total = log_.size_bytes();
   }
-  for (const Copy& copy : copies_) total += copy.sheet->size_bytes();
-  size_bytes_ = total;
+  size_bytes_ = total + copies_bytes();
 }
 
 }  // namespace th::sums

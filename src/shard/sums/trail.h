@@ -19,9 +19,10 @@ class Trail {
     const rows::TableVersion& version;       // It has the trail's journal.
     std::span<const std::uint32_t> columns;  // Positions, ascending.
     Instant now;
+    std::uint64_t most_bytes;  // Its copies take about so many, and its changes twice as many.
   };
 
-  // It knows nothing before this version. The journal holds about so many bytes for it, and it twice as many itself.
+  // It knows nothing before this version. The journal holds about so many bytes for it.
   Trail(std::uint64_t id, const rows::TableVersion& version, std::uint64_t most_bytes);
 
   // The node never gives out one twice.
@@ -50,13 +51,13 @@ class Trail {
 
   // These need the lock.
   void prepare(const Request& request);
-  void catch_up(const rows::TableVersion& version, Instant now);
+  void catch_up(const Request& request);
   bool is_true_at(Copy& copy, std::uint64_t position) const;
   Copy* add_copy(const Request& request, rows::Range orders, std::uint32_t most_rows);
-  void measure();
+  std::uint64_t copies_bytes() const;
+  void measure(std::uint64_t most_bytes);
 
   const std::uint64_t id_;
-  const std::uint64_t most_bytes_;
   std::atomic<std::uint64_t> size_bytes_ = 0;
 
   std::mutex mutex_;  // Guards the rest.

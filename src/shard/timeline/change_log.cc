@@ -45,6 +45,10 @@ double rows_in(const Stretches& stretches) {
   return rows;
 }
 
+void ChangeLog::limit_chunks(std::uint64_t rows) {
+  chunk_rows_ = std::bit_floor(std::clamp<std::uint64_t>(rows, kLeastRows, kChunkRows));
+}
+
 bool ChangeLog::keeps(std::span<const std::uint32_t> columns) const {
   return shape_ && std::ranges::includes(columns_, columns);
 }
@@ -106,7 +110,7 @@ bool ChangeLog::add_rows(const Change& change, std::uint64_t position, Instant n
     }
     const std::int64_t order = shape.order ? std::get<std::int64_t>(row[*shape.order]) : 0;
     std::deque<Chunk>& lane = lanes_[change.kind == Change::Kind::removed ? kRemoved : lane_of_added(order)];
-    if (lane.empty() || lane.back().orders.size() == kChunkRows) lane.emplace_back();
+    if (lane.empty() || lane.back().orders.size() >= chunk_rows_) lane.emplace_back();
     Chunk& chunk = lane.back();
     append(chunk, row);
     chunk.orders.push_back(order);
@@ -196,9 +200,14 @@ void ChangeLog::trim(std::uint64_t most_rows, Instant now) {
   while (auto* lane = oldest_lane()) {
     std::size_t chunks = 0;
     for (const auto& each : lanes_) chunks += each.size();
-    if (chunks <= most_rows / kChunkRows + kLanes && lane->front().last_added >= before) return;
+    if (chunks <= most_rows / chunk_rows_ + kLanes && lane->front().last_added >= before) return;
     forget_oldest(*lane);
   }
+}
+
+void ChangeLog::shrink_to(std::uint64_t most_bytes) {
+  for (auto* lane = oldest_lane(); lane != nullptr && size_bytes() > most_bytes; lane = oldest_lane())
+    forget_oldest(*lane);
 }
 
 std::optional<ChangeLog::Patch> ChangeLog::patch(Range orders, std::uint64_t from, std::uint64_t to) const {

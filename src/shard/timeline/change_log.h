@@ -27,6 +27,9 @@ class ChangeLog {
   // It knows of nothing before this position.
   explicit ChangeLog(std::uint64_t position) { forget(rows::Range::all(), position); }
 
+  // It forgets rows by chunks, so a log that has to stay small needs small ones. Never more than a scan takes at once.
+  void limit_chunks(std::uint64_t rows);
+
   // These are the table's positions, ascending.
   bool keeps(std::span<const std::uint32_t> columns) const;
   // From now on it keeps these columns of the table too. The rows so far lack them, and are forgotten.
@@ -39,6 +42,8 @@ class ChangeLog {
   void forget(rows::Range orders, std::uint64_t position);
   // Forgets the oldest rows beyond this many, and those that are some minutes old.
   void trim(std::uint64_t most_rows, Instant now);
+  // Forgets the oldest rows until it fits, or has none.
+  void shrink_to(std::uint64_t most_bytes);
 
   // What turns the rows of these orders at one position into those at another, which may be earlier. Nothing if the log
   // has forgotten a part of it.
@@ -69,6 +74,7 @@ class ChangeLog {
   void forget_oldest(std::deque<Chunk>& lane);
   bool forgot(rows::Range orders, std::uint64_t since) const;
 
+  std::uint64_t chunk_rows_ = rows::RowSelector::kPieceRows;
   std::vector<std::uint32_t> columns_;
   std::shared_ptr<const rows::Shape> shape_;  // Of those columns alone.
   std::array<std::deque<Chunk>, kLanes> lanes_;
