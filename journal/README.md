@@ -174,6 +174,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [status-without-a-lease.md](status-without-a-lease.md) | which tokens open the status while the catalog has no leader | Current |
 | [changing-columns.md](changing-columns.md) | renaming, widening and dropping columns without a rewrite, and a replacement's new schema | Current |
 | [what-outlasts-a-new-schema.md](what-outlasts-a-new-schema.md) | deleted versions and services across a new schema | Current |
+| [asking-the-primary.md](asking-the-primary.md) | how a promotion tells a slow primary from a dead one | Current |
 | [promotion-by-what-was-read.md](promotion-by-what-was-read.md) | when a standby may be promoted | Current |
 | [standby.md](standby.md) | a second cluster that follows the archive, and its promotion | Current |
 | [backup.md](backup.md) | online backup, and restoring into a new cluster | Current, but for sending writes again: see [archive.md](archive.md) |

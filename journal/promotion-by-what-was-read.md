@@ -19,6 +19,6 @@ The options were weighed by reading, and only the chosen ones were built. At 8 M
 
 ## What is left
 
-- A primary that is cut off from the archive, or silent in it for 15 s ([8 s at first](bugs/planned-switch-leaves-a-slow-primary.md)), passes for dead.
+- A primary that is cut off from the archive, or silent in it for 15 s ([8 s at first](bugs/planned-switch-leaves-a-slow-primary.md)), passes for dead, unless [it answers directly](asking-the-primary.md).
 - A leader without room for a stretch waits, and reads it again at each try.
 - With a lost leader and a lost archive, the partitions may end at different moments after the printed time.

@@ -43,7 +43,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
-- [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
 - [A gateway was ready before it had its groups back](ready-before-its-groups.md)
 - [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
@@ -51,7 +50,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
-- [Small writes outrun an archive, and leave times that cannot be restored](small-writes-outrun-the-archive.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 
 ## Fixed in part
@@ -65,14 +63,12 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [Deleting a large key on a tight disk stops its partition](large-delete-on-a-tight-disk-stops-its-partition.md)
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)
-- [A load does not yield to an archive whose round takes over 10 s](load-outruns-a-slow-round.md)
 - [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A negative `long` is stopped as an overflow, and a cast of a large `size_t` is still negative](negative-long-is-stopped.md)
 - [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [A follower that stopped for good left a transaction in some partitions only](stopped-follower-leaves-a-cut-batch.md)
 - [A new row with a once deleted key was left out after `TRUNCATE`](truncated-source-lacks-a-deleted-key.md)
 
@@ -542,9 +538,11 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`load` gave up on the hold of a deletion that had been killed](load-gives-up-on-a-hold.md)
 - [`load` left out objects with two slashes in a row, and succeeded](load-leaves-out-odd-keys.md)
 - [A refill of a followed folder puts older values over newer ones](load-of-a-folder-goes-by-names.md)
+- [A load does not yield to an archive whose round takes over 10 s](load-outruns-a-slow-round.md)
 - [A load outruns the archive, and leaves times that cannot be restored](load-outruns-the-archive.md)
 - [A load that spanned a drop and a create ended well with a part of its rows](load-spans-a-drop.md)
 - [`load` stores half of a last value](load-stores-half-a-value.md)
+- [A copy of a local cluster marked its original's archive as stopped](local-copy-marks-its-originals-archive.md)
 - [Starting a copy of a local cluster on other ports overwrites the original](local-copy-overwrites-the-original.md)
 - [`build` refused two functions that each have a local `static` of one name](local-statics-are-taken-for-one.md)
 - [A parameter for a local time moved with the client](local-time-parameter-moves.md)
@@ -663,6 +661,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [After the finish, 0.7.0 could not restore an archive to a time before the upgrade](old-program-cannot-read-the-way-back.md)
 - [A file that an earlier release read otherwise doubled once its first rows had gone](old-reading-doubles-after-expiry.md)
 - [In a table with a key, a file that b4b186c had loaded is stored again if its keys are now read otherwise](old-reading-of-a-key-doubles-rows.md)
+- [Results from before level 4 stayed open to callers who had lost their rights](old-result-outlasts-its-rights.md)
 - [A regular series from Spark that b4b186c had loaded is stored again, though none of its rows has gone or changed](old-series-from-spark-is-stored-again.md)
 - [One failed write in RocksDB stopped a node's result groups until it was restarted](one-error-stops-the-result-store.md)
 - [One node that could not load a service stopped it for the whole cluster](one-node-cannot-load.md)
@@ -703,6 +702,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A large `slicing_patience` made deploys fail as stalled](patience-for-slices-outlasts-a-deploy.md)
 - [A node that paused during an upload answered `408`](pause-blames-the-client.md)
 - [The test of a paused event loop could strike before the loop waited](pause-test-strikes-too-early.md)
+- [A paused archive leaves two primaries](paused-archive-leaves-two-primaries.md)
 - [A percentile got 500 beside a key that is a float](percentile-by-a-float-gets-500.md)
 - [A percentile's fraction was rounded to nine digits](percentile-fraction-is-rounded.md)
 - [If a piece of a long file ended in a deleted row, the later pieces were not checked before the claim moved](piece-that-ends-in-a-deleted-row-skips-the-checks.md)
@@ -1000,6 +1000,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Three small misreadings of Parquet](small-parquet-misreadings.md)
 - [Steady reads of rows starve one whose limit is above 10,000](small-reads-starve-a-large-one.md)
 - [A small JSON body or a long list froze the loop, and long names grew the catalog](small-requests-freeze-the-loop.md)
+- [Small writes outrun an archive, and leave times that cannot be restored](small-writes-outrun-the-archive.md)
 - [A sort of two doubles by an integer comparator gives a wrong answer](sort-cuts-two-doubles.md)
 - [A sorted DISTINCT was refused in a UNION](sorted-distinct-in-a-union.md)
 - [A new source of PostgreSQL counted as current before its copy began](source-is-current-before-its-copy.md)
@@ -1030,6 +1031,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Steady writes on a starved node kept a purge from ending](steady-writes-starve-a-purge.md)
 - [`SIGTERM` cuts an answer that is still being sent](stop-cuts-a-large-answer.md)
 - [`SIGTERM` cuts running calls after two seconds](stop-cuts-calls-after-two-seconds.md)
+- [An archive that is stopped during its outage leaves two primaries](stop-in-an-outage-leaves-two-primaries.md)
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [`DELETE /v1/archive` stopped an archive that lacked confirmed writes](stop-over-http-does-not-wait.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)

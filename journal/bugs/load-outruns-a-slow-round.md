@@ -1,6 +1,6 @@
 # A load does not yield to an archive whose round takes over 10 s
 
-**Status:** Fixed for S3. A put to a folder shows no progress, so it still counts as a stall after 10 s.
+**Status:** Fixed. A put to a folder shows no progress, so it counts as [a stall](small-writes-outrun-the-archive.md) after 45 s.
 
 **Found by:** the tester of the fixes of the standby.
 

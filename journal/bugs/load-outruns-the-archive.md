@@ -12,6 +12,6 @@
 
 **Test:** `ReadLogs.LargeWritesGiveWayBeforeTheArchiveGetsAGap`.
 
-**Cost:** Large writes then go at the archive's pace. Smaller entries, and an archive that stalls for 10 s, can still leave a gap.
+**Cost:** Large writes then go at the archive's pace. [Smaller entries](small-writes-outrun-the-archive.md) came later.
 
 **What failed:** Nothing.

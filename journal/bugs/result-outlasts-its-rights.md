@@ -12,4 +12,4 @@
 
 **Test:** `test_lost_rights.py`, which fails for a new endpoint that it does not know; `test_a_replay_needs_the_table_that_was_read_and_not_its_namesake`; `test_look_ups_leave_the_page_with_the_rights`.
 
-**Cost:** Those names in each stored result. Results from before `upgrade finish` have none, and stay open to their callers until they expire.
+**Cost:** Those names in each stored result. Results from before `upgrade finish` [have none](old-result-outlasts-its-rights.md).

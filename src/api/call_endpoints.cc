@@ -121,7 +121,27 @@ HttpResponse render_receipt(const StoredResult& result, const Caller& caller) {
                         {"partitions", std::move(partitions)}});
 }
 
-Result<> check_rights(const Caller& caller, const NeededRights& needs) {
+// A result from before level 4 names no rights, but its caller had them. If that has lost any since, it needs all that
+// the call may have needed.
+bool has_unnamed_rights(const Caller& caller, const Digest& artifact) {
+  if (caller.principal != nullptr && caller.principal->narrowed_at == 0) return true;
+  if (query::is_query(artifact)) return artifact == query::hash_of("") || caller.may(Need::read, "*");
+  bool is_listed = false;
+  for (const auto& [name, service] : caller.catalog->services) {
+    if (std::ranges::count(service.versions, artifact, &ServiceVersion::artifact) == 0) continue;
+    if (!caller.may(Need::call, name)) return false;
+    is_listed = true;
+  }
+  return is_listed || caller.may(Need::call, "*");
+}
+
+// `unnamed` is the artifact of a result that names no rights.
+Result<> check_rights(const Caller& caller, const NeededRights& needs, const std::optional<Digest>& unnamed) {
+  if (unnamed && !has_unnamed_rights(caller, *unnamed)) {
+    return fail(Code::forbidden, "no_right",
+                "{} has lost rights, and this call may have needed them; repeat it under its key, or ask an admin",
+                caller.name);
+  }
   if ((needs.service.empty() || caller.may(Need::call, needs.service)) &&
       std::ranges::all_of(needs.tables, [&](const std::string& table) { return caller.may(Need::read, table); }))
     return {};
@@ -129,11 +149,12 @@ Result<> check_rights(const Caller& caller, const NeededRights& needs) {
 }
 
 // This node's copy of the catalog may lack a grant, so a refusal rests on a fresh one.
-void confirm_rights(ApiParts& parts, const Caller& caller, const NeededRights& needs, Done<> done) {
-  if (check_rights(caller, needs)) return done({});
+void confirm_rights(ApiParts& parts, const Caller& caller, const NeededRights& needs, std::optional<Digest> unnamed,
+                    Done<> done) {
+  if (check_rights(caller, needs, unnamed)) return done({});
   parts.cluster.refresh(kRefreshTimeout,
-                        [&parts, caller, needs, done = std::move(done)](const Result<>& fresh) mutable {
-                          done(fresh ? check_rights(caller.as_of(parts.cluster.catalog()), needs) : fresh);
+                        [&parts, caller, needs, unnamed, done = std::move(done)](const Result<>& fresh) mutable {
+                          done(fresh ? check_rights(caller.as_of(parts.cluster.catalog()), needs, unnamed) : fresh);
                         });
 }
 
@@ -143,6 +164,7 @@ using Render = HttpResponse(const StoredResult&, const Caller&);
 void show_result(ApiParts& parts, Exchange exchange, StoredResult result, Render* render) {
   const Caller caller = exchange.caller;
   const NeededRights needs = *result.needs;
+  const auto unnamed = needs == NeededRights() && !result.erased() ? std::optional(result.artifact) : std::nullopt;
   const bool is_own = result.principal == caller.principal->id || caller.principal->rights.admin;
   auto answer = [render, exchange = std::move(exchange), result = std::move(result)](const Result<>& allowed) mutable {
     if (allowed)
@@ -151,7 +173,7 @@ void show_result(ApiParts& parts, Exchange exchange, StoredResult result, Render
     if (!allowed.error().retryable()) audit_refusal(exchange.request, exchange.caller.name, refusal);
     exchange.respond(std::move(refusal));
   };
-  is_own ? confirm_rights(parts, caller, needs, std::move(answer)) : answer(unknown_call());
+  is_own ? confirm_rights(parts, caller, needs, unnamed, std::move(answer)) : answer(unknown_call());
 }
 
 Result<> read_call(ApiParts& parts, Exchange& exchange, Render* render) {

@@ -5,6 +5,7 @@
 #include "api/endpoints.h"
 #include "api/feed_status.h"
 #include "api/json.h"
+#include "archive/archiver.h"
 #include "base/contains.h"
 #include "catalog/standby.h"
 #include "cluster/routing/ask_all.h"
@@ -82,8 +83,16 @@ HttpResponse render_activity(const cluster::Replies<AskActivity>& replies, bool 
 
 }  // namespace
 
-Result<> get_health(ApiParts& /*parts*/, Exchange& exchange) {
-  exchange.respond(plain_text("ok\n"));
+Result<> get_health(ApiParts& parts, Exchange& exchange) {
+  HttpResponse response = plain_text("ok\n");
+  const auto standby_of = exchange.request.header(archive::kStandbyOfHeader);
+  // Any other node confirms no write.
+  if (standby_of && !parts.cluster.cut_off() && parts.cluster.holds_lease()) {
+    if (auto looked =
+            archive::answer_standby(*standby_of, parts.cluster.catalog()->cluster, parts.archiver.last_look()))
+      response.headers.emplace_back(archive::kLookedHeader, *std::move(looked));
+  }
+  exchange.respond(std::move(response));
   return {};
 }
 

@@ -22,6 +22,7 @@ Result<> promote_standby(ApiParts& parts, Exchange& exchange) {
   if (!without.is_boolean()) return fail(Code::bad_request, "bad_body", "without_archive must be true or false");
   if (parts.env.level < kStandbyLevel) return fail(Code::conflict, "no_standby", "this cluster is no standby");
   ChangeOrigin origin = TH_TRY(origin_of(parts, exchange));
+  origin.given_up = exchange.request.given_up;
   parts.standby.promote(!without.get<bool>(), std::move(origin), exchange.answer<Unheard>(render_unheard));
   return {};
 }

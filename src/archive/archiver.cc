@@ -1,19 +1,16 @@
 #include "archive/archiver.h"
 
 #include "archive/standby/handover.h"
-#include "archive/standby/marks.h"
 #include "archive/writer.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "cluster/routing/ask_all.h"
-#include "cluster/routing/notes.h"
 
 namespace th::archive {
 namespace {
 
 constexpr Duration kTickInterval = 200ms;
 constexpr Duration kRetryPause = 1s;
-constexpr Duration kMarkRetryPause = 5s;  // Less than a standby waits for a sign of life.
 // A failover can oust two writers. After that the rival is another cluster, whose next pause must not cost it the
 // archive.
 constexpr unsigned kMostOusted = 2;
@@ -23,10 +20,10 @@ constexpr Duration kLongestVisit = 6s;
 constexpr Duration kLongestSilence = 60s;  // Of the store, in which even a slow one takes the largest segment.
 constexpr Duration kNotableLag = 10s;      // Ten rounds, and longer than a failover.
 constexpr Duration kHoldInterval = 2s;     // Far less than the nodes wait for a reader's next round.
+constexpr Duration kLongestHold = 45s;     // For a store that stalls or fails. A load bears with refusals for longer.
 constexpr std::uint64_t kLeastOfASlowRound = 256_KiB;  // More than refused requests move.
 constexpr Duration kLongestBase = 24h;
 constexpr Duration kLossShownFor = 24h;  // A new base may be whole before anyone has looked.
-constexpr const char* kOwedMarksPath = "cluster/stopped";
 constexpr const char* kAdviceOnALostPlace =
     "; bring the archive back there, or run `tallyhost archive stop --abandon` and start a new one";
 constexpr const char* kPaused =
@@ -34,18 +31,6 @@ constexpr const char* kPaused =
 
 // A new keeper learns how far the archive goes only from its head.
 bool is_lag_unknown(const ArchiveReport& report) { return !report.until_us; }
-
-// The places in which this node has yet to say that the archive was stopped.
-std::vector<std::string> owed_marks(Env& env) {
-  return cluster::read_note<std::vector<std::string>>(env.disk, kOwedMarksPath);
-}
-
-void note_owed_mark(Env& env, const std::string& place, bool is_owed) {
-  std::vector<std::string> places = owed_marks(env);
-  const bool was_owed = std::erase(places, place) > 0;
-  if (is_owed) places.push_back(place);
-  if (is_owed != was_owed) cluster::write_note(env.disk, kOwedMarksPath, places);
-}
 
 // Has a node label the place, or only look for the label.
 struct VisitArchive {
@@ -85,7 +70,8 @@ std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<Ar
                          catalog.archive)}};
   }
   return {{"warning", what,
-           report->following ? "The logs grow faster than it can be written."
+           report->following ? "The logs grow faster than it can be written. Before it gets a gap, writes slow down to "
+                               "its pace; `tallyhost archive stop --abandon` would free them."
                              : "It catches up once its new base is whole."}};
 }
 
@@ -96,6 +82,7 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
       blobs_(blobs),
       open_store_(std::move(open_store)),
       adoption_(context),
+      stop_marks_(context, adoption_, std::bind_front(&Archiver::open, this)),
       timer_(context.env.loop) {
   serve_logs(context);
   context.bus.serve<VisitArchive>([this](NodeId /*from*/, const VisitArchive& visit, Done<> done) {
@@ -123,8 +110,6 @@ Archiver::Archiver(Context context, deploy::Blobs& blobs, StoreOpener open_store
   context.cluster.on_catalog(wake);
   wake();
   export_lag();
-  if (adoption_.is_in_doubt()) return;
-  for (const std::string& place : owed_marks(context.env)) leave_stop_mark(place, [](const Result<>& /*marked*/) {});
 }
 
 Archiver::~Archiver() = default;
@@ -174,36 +159,17 @@ void Archiver::start_over(Done<> done) {
 }
 
 void Archiver::stop(ChangeOrigin origin, Done<Unheard> done) {
-  const std::string place = adoption_.is_in_doubt() ? "" : context_.cluster.catalog()->archive;
-  if (!place.empty()) note_owed_mark(context_.env, place, true);
+  const std::string place = context_.cluster.catalog()->archive;
+  stop_marks_.note_running();
   auto mark = [this, place, done = std::move(done)](Result<Unheard> stopped) mutable {
     if (!stopped || place.empty()) return done(std::move(stopped));
     auto end = [stopped = std::move(stopped), done = std::move(done)](const Result<>& marked) mutable {
       if (!marked) log::warn("a standby cannot tell yet that the archive was stopped: {}", marked.error().detail);
       done(std::move(stopped));
     };
-    leave_stop_mark(place, unless_hung<void>(context_.env.loop, kLongestVisit / 2, std::move(end)));
+    stop_marks_.leave(place, unless_hung<void>(context_.env.loop, kLongestVisit / 2, std::move(end)));
   };
   context_.cluster.change(SetArchive{}, std::move(mark), std::move(origin));
-}
-
-// An archive is often stopped because it is away. So this goes on trying, also after a restart, until the place is
-// started again or is another's.
-void Archiver::leave_stop_mark(const std::string& place, Done<> tried) {
-  if (context_.cluster.catalog()->archive == place) {
-    note_owed_mark(context_.env, place, false);
-    return tried({});
-  }
-  const Result<Place> opened = open(place);
-  if (!opened) return tried(std::unexpected(opened.error()));
-  const auto work = [own = context_.cluster.catalog()->cluster, epoch = context_.bus.epochs().now()](
-                        ObjectStore& store) { return mark_stopped(store, own, epoch); };
-  opened->run(context_.env, work, [this, place, tried = std::move(tried)](const Result<>& marked) mutable {
-    tried(marked);
-    if (marked || marked.error().code == Code::conflict) return note_owed_mark(context_.env, place, false);
-    context_.env.loop.start_timer(kMarkRetryPause,
-                                  [this, place] { leave_stop_mark(place, [](const Result<>& /*marked*/) {}); });
-  });
 }
 
 void Archiver::end_writer(const Error& cause) {
@@ -221,13 +187,16 @@ void Archiver::tick() {
     place_ = place;
     term_ = term;
     report_ = {};
+    round_ = {};
     ousted_ = 0;
     head_may_be_late_ = true;
     retry_at_ = check_at_ = covered_at_ = now;
   }
   if (writer_) watch_writer();
+  hold_logs();
   if (!place_.empty() && adoption_.is_in_doubt()) {
     give_up({Code::conflict, "adopted", kPaused});
+    stop_marks_.answer_inquiry(place_);
   } else if (!place_.empty()) {
     if (!writer_ && now >= retry_at_) begin_writer();
     if (now >= check_at_) check_successors();
@@ -269,28 +238,32 @@ void Archiver::watch_writer() {
   if (report_.following) report_.epoch = head->spans.back().until.epoch;
   if (report_.following) ousted_ = 0;
   const Connection& connection = writer_->connection();
+  if (head) note_round(*head);
   if (connection.ending()) return give_up(Error(*connection.ending()));
   if (connection.silence() > kLongestSilence) return give_up({Code::io, "io", Place::kHangs});
-  if (head) hold_logs(*head);
   const bool may_recur = ousted_ > 0 || writer_->is_dropping();
   if (head && (!may_recur || !writer_->trouble().empty())) report_.trouble = writer_->trouble();
   if (connection.silence() > kNotableLag / 2) report_.trouble = Place::kHangs;
 }
 
-// The nodes keep their logs for a reader that is at work, and slow a load for it. On a slow link one round takes longer
-// than they wait for the next.
-void Archiver::hold_logs(const Head& head) {
-  const Connection& connection = writer_->connection();
+void Archiver::note_round(const Head& head) {
+  if (round_.after == head.written) return;
   const Instant now = context_.env.loop.now();
-  const std::uint64_t moved_bytes = connection.moved_bytes();
-  if (round_.after != head.written || moved_bytes < round_.moved_before_bytes)
-    round_ = {head.written, moved_bytes, now + kHoldInterval};
-  const bool is_at_work = moved_bytes - round_.moved_before_bytes >= kLeastOfASlowRound;
-  if (!is_at_work || now < round_.hold_at) return;
+  round_ = {head.written, {}, now, writer_->connection().moved_bytes(), now + kHoldInterval};
+  for (const std::optional<LogIndex> logged : head.logged)
+    round_.cursors.push_back({GroupId(round_.cursors.size()), logged});
+}
+
+// The nodes keep their logs for a reader that is at work, and slow their writes for it. That goes on through a round
+// that a slow link carries, and for a while through any other, so a store that is dead stops no write for long.
+void Archiver::hold_logs() {
+  const Instant now = context_.env.loop.now();
+  if (round_.cursors.empty() || now < round_.hold_at || ousted_ > 0) return;
+  const bool is_carried = writer_ && !round_.has_failed &&
+                          writer_->connection().moved_bytes() - round_.moved_before_bytes >= kLeastOfASlowRound;
+  if (!is_carried && now - round_.began > kLongestHold) return;
   round_.hold_at = now + kHoldInterval;
-  std::vector<LogCursor> cursors;
-  for (const std::optional<LogIndex> logged : head.logged) cursors.push_back({GroupId(cursors.size()), logged});
-  if (!cursors.empty()) read_logs(context_, cursors, Epoch(), [](const Reading& /*nothing*/) {});
+  read_logs(context_, round_.cursors, Epoch(), [](const Reading& /*nothing*/) {});
 }
 
 // Only the keeper uses the place, so a wrong key or a missing mount would otherwise show at a failover.
@@ -314,6 +287,7 @@ void Archiver::give_up(const Error& cause) {
   if (report_.trouble != cause.detail) log::warn("the archive in {} is held up: {}", place_, cause.detail);
   report_.trouble = cause.detail;
   report_.following = false;
+  round_.has_failed = true;
   ousted_ += cause.reason == kOtherWriter ? 1 : 0;
   retry_at_ = ousted_ > kMostOusted ? Instant::max() : context_.env.loop.now() + kRetryPause;
   end_writer(cause);
@@ -326,6 +300,8 @@ std::optional<ArchiveReport> Archiver::report() const {
   report.lag_us = (context_.env.loop.now() - covered_at_).count();
   return report;
 }
+
+std::optional<Look> Archiver::last_look() const { return handover_ ? handover_->last_look() : std::nullopt; }
 
 void Archiver::export_lag() const {
   const ArchiveReport shown = report().value_or(ArchiveReport());

@@ -3,6 +3,8 @@
 #include "archive/adoption.h"
 #include "archive/log_reading.h"
 #include "archive/place.h"
+#include "archive/standby/primary_calls.h"
+#include "archive/stop_marks.h"
 #include "cluster/status/diagnosis.h"
 #include "deploy/blobs.h"
 
@@ -27,13 +29,14 @@ class Archiver {
   Result<Place> open(const std::string& place);
   // Nothing unless this node keeps the archive.
   std::optional<ArchiveReport> report() const;
+  std::optional<Look> last_look() const;
 
  private:
   void tick();
   void begin_writer();
   void watch_writer();
-  void hold_logs(const Head& head);
-  void leave_stop_mark(const std::string& place, Done<> tried);
+  void note_round(const Head& head);
+  void hold_logs();
   void check_successors();
   void give_up(const Error& cause);
   void export_lag() const;
@@ -44,6 +47,7 @@ class Archiver {
   const StoreOpener open_store_;
   Adoption adoption_;
   std::map<std::string, std::shared_ptr<Place::Calls>> calls_;  // By place.
+  StopMarks stop_marks_;
   Timer timer_;
 
   std::string place_;  // Empty unless this node keeps the archive.
@@ -52,11 +56,14 @@ class Archiver {
   std::unique_ptr<Handover> handover_;
   Instant retry_at_;
   Instant check_at_;
-  // Of the round that follows the head of this epoch.
+  // The one that follows the last stored head.
   struct Round {
     Epoch after;
+    std::vector<LogCursor> cursors;
+    Instant began;
     std::uint64_t moved_before_bytes = 0;
     Instant hold_at;
+    bool has_failed = false;
   } round_;
   unsigned ousted_ = 0;           // Writers in a row that have ended for another.
   bool head_may_be_late_ = true;  // That of a writer which has ended.

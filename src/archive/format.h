@@ -105,6 +105,13 @@ struct Stopped {
   Epoch epoch;
 };
 
+// A standby asks whether the cluster runs on without the archive, whose latest head is this.
+struct Inquiry {
+  std::uint64_t label = 0;
+  Epoch head;
+};
+
+inline constexpr const char* kInquiryName = "inquiry";
 inline constexpr const char* kStoppedName = "stopped";
 inline constexpr const char* kClaims = "claims";  // A Successor of each standby that is about to ask.
 inline constexpr const char* kSuccessorName = "successor";

@@ -154,9 +154,9 @@ void adopt_saved(Catalog& catalog, const Catalog& saved, std::vector<TokenInfo> 
   catalog.last_principal = saved.last_principal;
   catalog.spent_ids = saved.spent_ids;
   catalog.keyed_changes = saved.keyed_changes;
-  // The old cluster's versions mean nothing here.
+  // The old cluster's versions mean nothing here. Its old results still go by whether a principal has lost a right.
   for (KeyedChange& change : catalog.keyed_changes) change.version = 0;
-  for (auto& [name, principal] : catalog.principals) principal.narrowed_at = 0;
+  for (auto& [name, principal] : catalog.principals) principal.narrowed_at = std::min(principal.narrowed_at, 1UL);
   keep_admin_tokens(catalog, std::move(tokens), stands_in, id_seed);
   disown_tokens_left_out(catalog);
   catalog.former_keys = saved.former_keys;

@@ -73,6 +73,7 @@ struct Node::Parts {
   ApiOptions api_options;
   std::function<void(NodeReport&)> inspect_machine;
   StoreOpener open_archive;
+  archive::HeaderFetcher fetch_headers;
 
   Bus& bus = store->bus;
   Replicas& replicas = *store->replicas;
@@ -109,6 +110,7 @@ struct Node::Parts {
   archive::StandbyKeeper standby{{env, bus, replicas, cluster},
                                  deployer,
                                  std::bind_front(&archive::Archiver::open, &archiver),
+                                 fetch_headers,
                                  [this](Done<Unheard> done) { api.purge(std::move(done)); }};
   Api api{env, bus, replicas, cluster, calls, deployer, archiver, standby, api_options};
   Door door{api};
@@ -153,8 +155,8 @@ struct Node::Parts {
 
 Result<std::unique_ptr<Node>> Node::open(Env& env, NodeOptions options) {
   auto store = TH_TRY(open_store(env, std::move(options.cluster)));
-  return std::unique_ptr<Node>(new Node(std::unique_ptr<Parts>(
-      new Parts{env, std::move(store), options.api, options.inspect_machine, options.open_store})));
+  return std::unique_ptr<Node>(new Node(std::unique_ptr<Parts>(new Parts{
+      env, std::move(store), options.api, options.inspect_machine, options.open_store, options.fetch_headers})));
 }
 
 Node::Node(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "api/api.h"
+#include "archive/standby/primary_calls.h"
 #include "env/object_store.h"
 
 namespace th {
@@ -12,6 +13,7 @@ struct NodeOptions {
   ApiOptions api;
   std::function<void(NodeReport&)> inspect_machine;  // Adds what only the real Env knows. May be empty.
   StoreOpener open_store;                            // For the archive.
+  archive::HeaderFetcher fetch_headers;              // For a standby's calls to its primary. May be empty.
 };
 
 // One whole node on an Env. Made and used on the loop thread, and destroyed once the loop and pools have stopped.

@@ -216,6 +216,7 @@ void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
   const std::uint64_t weight = store_.weight();
   const bool grew = weight > reviewed_weight_ + keep_bytes / 64;
   const std::uint64_t damaged = store_.damaged_segment();
+  if (weight <= keep_bytes / 2) archive_pace_.note_backlog(0);
   if ((weight <= keep_bytes / 2 && damaged == 0) || (!grew && env_.loop.now() < next_review_)) return;
   next_review_ = env_.loop.now() + kReviewInterval;
   if (store_.node_segment() <= damaged || store_.weight_from(store_.node_segment()) > keep_bytes / 2) {
@@ -229,19 +230,26 @@ void Checkpoints::tick(Room room, std::uint64_t spare_bytes) {
     }
   }
   if (!stuck.empty()) carry_if_it_pays(stuck, room, spare_bytes);
-  store_.trim(keep_bytes / 2, most_backlog_bytes(spare_bytes), room == Room::ample);
+  trim(keep_bytes, spare_bytes, room);
   reviewed_weight_ = store_.weight();
 }
 
-// The backlog takes at most half of the room above the reserve. Each of its entries also takes memory, so there are no
-// more of them than the smallest entries would make without it.
-std::uint64_t Checkpoints::most_backlog_bytes(std::uint64_t spare_bytes) const {
+// The backlog takes at most half of the room above the reserve. Each of its entries also takes memory, so writes are
+// paced from as many as the smallest entries would make without it, and a third more end it.
+void Checkpoints::trim(std::uint64_t keep_bytes, std::uint64_t spare_bytes, Room room) {
   const Limits& limits = env_.limits;
   std::uint64_t entries = 0;
   for (const auto& [id, replica] : groups_.all())
     entries += replica->raft.log().last_index().value - replica->raft.log().base().index.value;
-  if (entries * raft::Log::kEntryOverheadBytes > limits.log_keep_bytes) return 0;
-  return std::min(kMostBacklogBytes, spare_bytes - std::min(spare_bytes, limits.disk_reserve_bytes));
+  const auto share = [](std::uint64_t part, std::uint64_t whole) {
+    return part == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+  };
+  const double of_entries = share(entries * raft::Log::kEntryOverheadBytes, limits.log_keep_bytes / 3 * 4);
+  const std::uint64_t most_bytes =
+      of_entries > 1 ? 0 : std::min(kMostBacklogBytes, spare_bytes - std::min(spare_bytes, limits.disk_reserve_bytes));
+  store_.trim(keep_bytes / 2, most_bytes, room == Room::ample);
+  const std::uint64_t held_bytes = store_.unarchived_bytes();
+  archive_pace_.note_backlog(held_bytes == 0 ? 0 : std::max(of_entries, share(held_bytes, most_bytes)));
 }
 
 bool Checkpoints::release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged) {

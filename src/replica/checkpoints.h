@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replica/archive_pace.h"
 #include "replica/machines.h"
 #include "replica/room.h"
 
@@ -42,6 +43,8 @@ class Checkpoints {
   // Starts what it can. Call it before Machines::end_turn(), which would take the machines again.
   void end_turn();
 
+  ArchivePace& archive_pace() { return archive_pace_; }
+
  private:
   struct Wish {
     std::shared_ptr<Replica> replica;
@@ -57,8 +60,8 @@ class Checkpoints {
   void try_again(Replica& replica, const Error& cause);
   void delete_old_files(const std::shared_ptr<Replica>& replica);
   void review_reigns();
-  // How much log may stay for a reader that is at work and has fallen behind.
-  std::uint64_t most_backlog_bytes(std::uint64_t spare_bytes) const;
+  // Keeps a backlog for a reader that is at work and has fallen behind.
+  void trim(std::uint64_t keep_bytes, std::uint64_t spare_bytes, Room room);
   // `damaged` avoids reading the entries back. Returns false if the group can only carry a tail that is not tiny.
   bool release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged);
   void carry_if_it_pays(const std::vector<Replica*>& stuck, Room room, std::uint64_t spare_bytes);
@@ -79,6 +82,7 @@ class Checkpoints {
   Instant next_review_;
   Instant next_reign_review_;
   Instant resume_at_;  // After a failure.
+  ArchivePace archive_pace_;
 };
 
 }  // namespace th::replica

@@ -24,8 +24,8 @@ replica::ReadMark& mark_of(replica::Replica& replica, const LogCursor& cursor) {
 }
 
 // A reader is at work if it has moved on, or has all that its last read offered. One that cannot store what it reads is
-// not. One that is still storing says so by asking for nothing.
-void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, bool asks_nothing, Instant now) {
+// not. One that is still storing says so by asking for nothing. Returns whether this is the archive's next reading.
+bool note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, bool asks_nothing, Instant now) {
   std::vector<replica::ReadMark*> read;
   bool has_moved = false;
   bool has_all = true;
@@ -36,8 +36,9 @@ void note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors,
     has_moved = has_moved || cursor.after > mark->after;
     has_all = has_all && cursor.after >= mark->through;
   }
-  if (!has_moved && !has_all && !asks_nothing) return;
+  if (!has_moved && !has_all && !asks_nothing) return false;
   for (replica::ReadMark* mark : read) mark->until = now + kLongestRound;
+  return (has_moved || has_all) && !asks_nothing && !read.empty() && !*cursors.front().is_of_backup;
 }
 
 // Of the entry after the cursor, or zero if the log lacks it.
@@ -101,14 +102,17 @@ Result<LogPage> fill(const replica::Store& store, Result<Draft> drafted, Epoch t
 
 void Replicas::read_logs(const std::vector<LogCursor>& cursors, Epoch through, std::uint64_t most_bytes,
                          Fn<void(std::vector<Result<LogPage>>)> done) {
-  note_reader(parts_->groups, cursors, /*asks_nothing=*/through == Epoch(), parts_->env.loop.now());
+  const bool has_progressed =
+      note_reader(parts_->groups, cursors, /*asks_nothing=*/through == Epoch(), parts_->env.loop.now());
   // The oldest entries go first, or a busy group would keep the reader from the others until the log is cut.
   std::multimap<std::uint64_t, std::size_t> by_age;
   for (const LogCursor& cursor : cursors)
     by_age.emplace(unread_segment(parts_->groups.find(cursor.group), cursor), by_age.size());
   std::vector<Result<Draft>> drafts(cursors.size());
+  std::uint64_t left_bytes = most_bytes;
   for (const auto& [segment, at] : by_age)
-    drafts[at] = draft(parts_->groups.find(cursors[at].group), cursors[at], parts_->env.loop.now(), most_bytes);
+    drafts[at] = draft(parts_->groups.find(cursors[at].group), cursors[at], parts_->env.loop.now(), left_bytes);
+  if (has_progressed) parts_->checkpoints.archive_pace().note_read(most_bytes - left_bytes);
   replica::Store& store = parts_->store;
   offload(
       parts_->env, Pool::storage,

@@ -50,25 +50,52 @@ TEST(ReadLogs, LargeWritesGiveWayBeforeTheArchiveGetsAGap) {
   EXPECT_GT(refused, 0);
 }
 
-// A known issue, so this fails once they give way too.
-TEST(ReadLogs, SmallWritesStillLeaveAGap) {
-  Nodes nodes;
-  nodes.world.limits().log_segment_bytes = 32_KiB;
-  nodes.world.limits().log_keep_bytes = 256_KiB;
-  nodes.found(kGroup, {A});
-  LogCursor archive{kGroup, nodes[A].status(kGroup)->committed};
-  for (int round = 0; round < 100; ++round) {
-    const Result<LogPage> page = nodes.world.await<std::vector<Result<LogPage>>>(
-        [&](auto done) { nodes[A].read_logs({archive}, Epoch(UINT64_MAX), 1, done); })[0];
-    if (!page) {
-      EXPECT_EQ(page.error().code, Code::expired);
-      return;
-    }
-    archive.after = page->through;
-    for (int entry = 0; entry < 200; ++entry) ASSERT_TRUE(nodes.propose(A, Bytes(1_KiB, 'x')));
-    nodes.world.run_for(1s);
+class SmallWrites : public testing::Test {
+ protected:
+  SmallWrites() {
+    nodes_.world.limits().log_segment_bytes = 32_KiB;
+    nodes_.world.limits().log_keep_bytes = 256_KiB;
+    nodes_.found(kGroup, {A});
+    archive_ = {kGroup, nodes_[A].status(kGroup)->committed};
   }
-  ADD_FAILURE() << "the archive got no gap";
+
+  Result<LogPage> read(std::uint64_t most_bytes) {
+    return nodes_.world.await<std::vector<Result<LogPage>>>(
+        [&](auto done) { nodes_[A].read_logs({archive_}, Epoch(UINT64_MAX), most_bytes, done); })[0];
+  }
+
+  // Gives how many of a second's 200 were taken.
+  int write() {
+    int taken = 0;
+    for (int entry = 0; entry < 200; ++entry) taken += nodes_.propose(A, Bytes(1_KiB, 'x')) ? 1 : 0;
+    nodes_.world.run_for(1s);
+    return taken;
+  }
+
+  void outrun(std::uint64_t read_bytes, int least_taken) {
+    for (int round = 0; round < 100; ++round) {
+      const Result<LogPage> page = read(read_bytes);
+      ASSERT_TRUE(page) << page.error().detail;
+      archive_.after = page->through;
+      ASSERT_GE(write(), least_taken);
+    }
+  }
+
+  Nodes nodes_;
+  LogCursor archive_;
+};
+
+TEST_F(SmallWrites, LeaveNoGapHoweverSlowTheArchiveIs) { outrun(1, 0); }
+
+TEST_F(SmallWrites, GoOnAtHalfOfTheArchivesPace) { outrun(40_KiB, 15); }
+
+TEST_F(SmallWrites, AreNotStoppedForGoodByAnArchiveThatStoresNothing) {
+  outrun(1, 0);
+  for (int round = 0; round < 15; ++round) {
+    std::ignore = read(1);
+    write();
+  }
+  EXPECT_EQ(write(), 200);
 }
 
 }  // namespace

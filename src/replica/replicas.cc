@@ -76,13 +76,12 @@ void Replicas::propose(GroupId group, Bytes command, Done<Bytes> done, bool from
     TH_PROBE("replica.disk_full");
     return refuse(fail(Code::disk_full, "disk_full", "the disks that hold group {} are full", group));
   }
-  // A load gives way before the archive gets a gap. Smaller writes never wait for that.
-  constexpr std::size_t kLeastBulkBytes = 2_KiB;
-  const bool yields = command.size() >= kLeastBulkBytes && parts.store.is_outrunning_archive();
-  if (parts.machines.overloaded(*replica) || (rows && (yields || parts.checkpoints.behind()))) {
+  replica::ArchivePace& pace = parts.checkpoints.archive_pace();
+  if (parts.machines.overloaded(*replica) || (rows && (!pace.admits(command.size()) || parts.checkpoints.behind()))) {
     TH_PROBE("replica.overloaded");
     return refuse(fail(Code::unavailable, "overloaded", "group {} has too many writes waiting", group));
   }
+  if (rows) pace.note_write(command.size());
   parts.gauge.count_entries(kind, command.size());
   parts.machines.propose(*replica, command, deadline, std::move(done));
 }

@@ -331,8 +331,7 @@ void Store::trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool h
     for (const CheckpointFile& file : replica->base.checkpoint.files) copy_bytes += file.size_bytes;
     keep = std::min(keep, segment_to_hold(*replica, replica->filed_tail_after, copy_bytes));
   }
-  is_outrunning_archive_ =
-      unarchived != UINT64_MAX && weight_from(unarchived) > std::max(unread_bytes, backlog_bytes / 2);
+  unarchived_bytes_ = unarchived != UINT64_MAX && weight_from(unarchived) > unread_bytes ? weight_from(unarchived) : 0;
   keep = std::min(keep, needed);
   weight_for_copies_ = weight_from(keep) - weight_from(needed);
   if (keep <= wal_->oldest_segment()) return;

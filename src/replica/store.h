@@ -91,8 +91,8 @@ class Store {
   // `backlog_bytes`. Those two count as weight_for_copies().
   void trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool has_room);
   std::uint64_t weight_for_copies() const { return weight_for_copies_; }
-  // As of the last trim(), an archive that is at work held back over half of `backlog_bytes`.
-  bool is_outrunning_archive() const { return is_outrunning_archive_; }
+  // What an archive that is at work held back at the last trim(), or zero if any reader may hold that much.
+  std::uint64_t unarchived_bytes() const { return unarchived_bytes_; }
   void free_spares() { wal_->free_spares(); }
 
   std::uint64_t unsynced_bytes() const { return written_ - synced_; }
@@ -135,7 +135,7 @@ class Store {
   std::uint64_t node_segment_ = 0;
   std::uint64_t condemned_segment_ = 0;
   std::uint64_t weight_for_copies_ = 0;
-  bool is_outrunning_archive_ = false;
+  std::uint64_t unarchived_bytes_ = 0;
   std::map<GroupId, Tombstone> tombstones_;
   Generations generations_;
   std::uint64_t generations_written_ = 0;  // `written_` when a peer's was last raised.

@@ -11,9 +11,11 @@ from pathlib import Path
 import pytest
 from archives import WIDER
 from conftest import StartCluster
-from harness import eventually
+from harness import Cluster, eventually
 from object_server import ObjectServer
 from slow_link import SlowLink
+from test_archive import archived
+from test_archive import note as archived_note
 from test_archive_ownership import adopted
 from test_promotion import MB, FarSites
 from test_standby import Sites, await_current, note, numbers
@@ -143,18 +145,116 @@ def test_the_mark_of_a_stop_outlasts_a_restart(start_cluster, tmp_path):
     assert "has stopped this archive" in both.standby.cli("promote", check=False).stderr
 
 
-@pytest.mark.xfail(reason="a paused archive looks like a dead primary", raises=AssertionError, strict=True)
+def test_the_mark_of_a_stop_outlasts_the_node_that_took_the_command(start_cluster, tmp_path):
+    source = archived(start_cluster, folder := tmp_path / "archive", nodes=3)
+    folder.rename(away := tmp_path / "away")
+    source.retrying("DELETE", "/v1/archive", headers={"Tallyhost-Abandon": "1"}, node=1).ok()
+    source.kill(1)
+    away.rename(folder)
+    eventually((folder / "stopped").exists, "the mark")
+
+
+def test_a_local_copy_never_marks_its_originals_archive(start_cluster, tmp_path):
+    source = archived(start_cluster, tmp_path / "archive")
+    source.down()
+    shutil.copytree(source.dir, tmp_path / "copy")
+    with contextlib.closing(Cluster(tmp_path / "copy")) as copy:
+        copy.up().down()
+        copy.up().insert("notes", [archived_note(1)])
+    assert not (tmp_path / "archive" / "stopped").exists()
+
+
 def test_a_paused_archive_leaves_one_primary(start_cluster, tmp_path):
     both = Sites(start_cluster, tmp_path)
     both.primary.down()
     shutil.copytree(both.primary.dir, tmp_path / "moved")
     with adopted(tmp_path / "moved") as moved:
         moved.insert("notes", [note(100)])
-        assert both.standby.cli("promote", check=False).returncode != 0 or 100 in numbers(both.standby)
+        answer = both.standby.retrying("POST", "/v1/standby/promotion")
+        if answer.status == 200:  # The answer to the inquiry came late.
+            eventually(lambda: "paused it" in both.standby.status()["standby"]["trouble"], "the promotion to wait")
+        else:
+            assert answer.json()["reason"] == "archive_stopped" and not (both.archive / "successor").exists()
+        assert both.standby.retrying("POST", "/v1/tables/notes/rows", [note(101)]).status == 409
+        moved.cli("archive", "start", both.archive, check=False)
+        await_current(both.standby)
+        assert "nothing is lost" in both.standby.cli("promote").stdout
+        assert numbers(both.standby) == set(range(101))
 
 
-@pytest.mark.xfail(reason="a primary that is too slow looks dead", raises=AssertionError, strict=True)
 def test_a_planned_switch_outwaits_any_congestion(sites):
     sites.near.is_up.clear()
     sites.write(0)
     assert sites.standby.cli("promote", check=False).returncode != 0 or numbers(sites.standby) == sites.notes
+    sites.near.is_up.set()
+    sites.write(0)
+    sites.await_archive()  # Nothing has stopped.
+    sites.switch()
+
+
+@pytest.mark.parametrize("then_dies", [False, True])
+def test_a_planned_switch_waits_for_a_running_primary_whose_link_stalls_after_the_request(sites, then_dies):
+    sites.write(0)
+    await_current(sites.standby)
+    archived_notes = set(sites.notes)
+    sites.far.request_delay_s = 0.5  # So the mark comes well after the request's answer.
+    sites.standby.retrying("POST", "/v1/standby/promotion").ok()
+    sites.near.is_up.clear()
+    sites.far.request_delay_s = 0
+    if sites.primary.request("POST", "/v1/tables/notes/rows", [note(1000)]).status != 200:
+        return sites.near.is_up.set()  # It was quicker, and has handed over.
+    sites.notes.add(1000)
+    eventually(lambda: sites.standby.status()["standby"]["trouble"] or has_ended(sites), "a long silence")
+    assert "still runs" in sites.standby.status()["standby"]["trouble"]
+    if not then_dies:
+        sites.near.is_up.set()
+        return sites.switch()
+    sites.primary.kill(1)
+    assert "may be missing" in sites.standby.cli("promote").stdout
+    assert numbers(sites.standby) == archived_notes
+
+
+@pytest.mark.xfail(reason="it is as silent as a dead primary", raises=AssertionError, strict=True)
+def test_a_planned_switch_outwaits_a_primary_that_it_cannot_ask(sites, tmp_path):
+    sites.primary.down()
+    sites.near.is_up.clear()
+    with contextlib.closing(Cluster(sites.primary.dir.rename(tmp_path / "moved"))) as moved:
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL_S3", sites.near.url)
+            moved.up().insert("notes", [note(1)])  # At other ports than the standby knows.
+        refused = sites.standby.cli("promote", check=False).returncode != 0
+        sites.near.is_up.set()
+        assert refused or numbers(sites.standby) == {1}
+
+
+def has_ended(sites: FarSites) -> bool:
+    return bool(sites.standby.status()["standby"]["state"] == "promoted")
+
+
+def test_a_primary_is_heard_over_tls_with_another_authority(start_cluster, tmp_path):
+    primary, standby = start_cluster(nodes=1, partitions=1, tls=True), start_cluster(nodes=1, partitions=1)
+    primary.cli("archive", "start", folder := tmp_path / "archive")
+    standby.cli("restore", folder, "--follow")
+    primary.cli("archive", "stop")
+    (folder / "stopped").unlink()
+    assert standby.cli("promote", check=False).returncode != 0
+    assert not (folder / "successor").exists()
+
+
+@pytest.mark.parametrize("fault", ["stalls", "fails"])
+def test_the_logs_are_kept_through_a_short_outage(start_cluster, s3, monkeypatch, fault):
+    with SlowLink(s3.environment["AWS_ENDPOINT_URL_S3"]) as link:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", link.url)
+        cluster = start_cluster(nodes=1, partitions=1, limits={"log_keep_bytes": "8MiB", "log_segment_bytes": "1MiB"})
+        cluster.create_table("notes", WIDER)
+        cluster.cli("archive", "start", place := s3.place())
+        rows = [note(n, extra="x" * 4000) for n in range(1000)]
+        link.is_up.clear() if fault == "stalls" else setattr(link, "breaks_at_bytes", 0)
+        time.sleep(12)  # Longer than the nodes wait for a reader's next round.
+        for version in range(5):
+            cluster.insert("notes", [{**row, "n": row["n"] + 1000 * version} for row in rows])
+        time.sleep(2)
+        link.breaks_at_bytes = NEVER
+        link.is_up.set()
+        cluster.cli("archive", "start", place)
+        assert "the archive has lost" not in cluster.log(1)

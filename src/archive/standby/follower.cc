@@ -16,6 +16,7 @@ constexpr Duration kPollGap = 250ms;
 constexpr Duration kLongestUnnoted = 15s;
 constexpr Duration kFenceTimeout = 2s;
 constexpr Duration kRetryPause = 1s;
+constexpr Duration kCallTimeout = 5s;  // Two such calls fit into the silence of a dead primary.
 
 Bytes last_step_of(GroupId group, const std::vector<PutTable>& tables) {
   Bytes last;
@@ -29,11 +30,13 @@ Bytes last_step_of(GroupId group, const std::vector<PutTable>& tables) {
 
 }  // namespace
 
-Follower::Follower(Context context, Deployer& deployer, Result<Place> place, Fn<void(std::int64_t)> on_cut)
+Follower::Follower(Context context, Deployer& deployer, Result<Place> place, HeaderFetcher fetch,
+                   Fn<void(std::int64_t)> on_cut)
     : context_(context),
       deployer_(deployer),
       connection_(std::make_shared<Connection>(context.env, place ? *std::move(place) : Place(place.error()))),
       sender_(context, connection_),
+      fetch_(std::move(fetch)),
       on_cut_(std::move(on_cut)),
       term_(context.replicas.hint(kCatalogGroup).term),
       turn_(stored().turn),
@@ -272,8 +275,19 @@ void Follower::ask_to_stop() {
   connection_->run(work, [this](const Result<>& asked) {
     awaited_ = asked ? "" : asked.error().detail;
     if (asked) promotion_.note_mark(context_.env.loop.now());
+    if (asked && !std::exchange(is_listening_, true)) listen();
     read_after(asked ? kPollGap : kRetryPause);
   });
+}
+
+void Follower::listen() {
+  if (is_ending_) return;
+  Loop& loop = context_.env.loop;
+  call_primary(context_.env, fetch_, *position_.primary, stored().label, kCallTimeout,
+               connection_->guard([this, &loop, called_at = loop.now()](LifeSign sign) {
+                 if (sign.runs) promotion_.note_life(called_at);
+                 loop.start_timer(kRetryPause, connection_->guard([this] { listen(); }));
+               }));
 }
 
 void Follower::read_after(Duration pause) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "archive/standby/fill.h"
+#include "archive/standby/primary_calls.h"
 #include "archive/standby/promotion.h"
 #include "deploy/deployer.h"
 
@@ -12,7 +13,8 @@ namespace th::archive {
 class Follower {
  public:
   // `on_cut` gets each time that the standby reaches.
-  Follower(Context context, Deployer& deployer, Result<Place> place, Fn<void(std::int64_t time_us)> on_cut);
+  Follower(Context context, Deployer& deployer, Result<Place> place, HeaderFetcher fetch,
+           Fn<void(std::int64_t time_us)> on_cut);
   ~Follower() { connection_->end({}); }
 
   // Takes no more of the archive, and makes the cluster a primary. It must be whole, and not be changing the standby.
@@ -46,6 +48,7 @@ class Follower {
   void end_cut(const Cut& cut);
   void go_on();
   void ask_to_stop();
+  void listen();
   void read_after(Duration pause);
   void advance(Standby::Stage stage, Task then);
   void open_groups();
@@ -54,6 +57,7 @@ class Follower {
   Deployer& deployer_;
   std::shared_ptr<Connection> connection_;
   StepSender sender_;
+  HeaderFetcher fetch_;
   Fn<void(std::int64_t)> on_cut_;
   const Term term_;
   std::uint64_t turn_;
@@ -69,6 +73,7 @@ class Follower {
   std::size_t reads_at_once_ = ObjectStore::kReadsAtOnce;
   Promotion promotion_;
   std::string awaited_;  // By the promotion.
+  bool is_listening_ = false;
   bool has_caught_up_ = false;
   bool is_changing_ = false;
   bool is_ending_ = false;

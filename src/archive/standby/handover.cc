@@ -18,15 +18,26 @@ Handover::Handover(Context context, Place place)
       [this](const Label& label) { look(label.id); });
 }
 
-// The standby takes a long silence for death, so the answer to its mark takes only this request and one more.
+std::optional<Look> Handover::last_look() const {
+  if (!looked_at_) return std::nullopt;
+  return Look{label_, is_asked_ ? 0us : Duration(context_.env.loop.now() - *looked_at_)};
+}
+
+// A standby that cannot call this cluster takes a long silence for death, so the answer to its mark takes only this
+// request and one more.
 void Handover::look(std::uint64_t label) {
-  const auto is_asked = [label](ObjectStore& store) -> Result<bool> {
+  // Nothing if the store has failed.
+  const auto is_asked = [label](ObjectStore& store) -> Result<std::optional<bool>> {
     const Result<Successor> found = read<Successor>(store, kSuccessorName);
-    return found && found->label == label;
+    if (!found && found.error().code != Code::not_found) return std::optional<bool>();
+    return std::optional(found && found->label == label);
   };
   Loop& loop = context_.env.loop;
-  connection_->run(is_asked, [this, label, &loop, next = loop.now() + kLookInterval](bool asked) {
-    if (!asked) {
+  label_ = label;
+  connection_->run(is_asked, [this, label, &loop, next = loop.now() + kLookInterval](std::optional<bool> asked) {
+    if (asked.has_value()) looked_at_ = loop.now();
+    is_asked_ = asked.value_or(false);
+    if (!is_asked_) {
       loop.start_timer(std::max<Duration>(next - loop.now(), 0us), connection_->guard([this, label] { look(label); }));
       return;
     }

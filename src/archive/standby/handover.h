@@ -1,5 +1,6 @@
 #pragma once
 
+#include "archive/standby/primary_calls.h"
 #include "archive/standby/steps.h"
 
 namespace th::archive {
@@ -13,6 +14,8 @@ class Handover {
   ~Handover() { connection_->end({}); }
 
   bool has_failed() const { return connection_->ending().has_value(); }
+  // Nothing until the archive has answered one.
+  std::optional<Look> last_look() const;
 
  private:
   void look(std::uint64_t label);
@@ -21,6 +24,9 @@ class Handover {
   Context context_;
   std::shared_ptr<Connection> connection_;
   StepSender sender_;
+  std::uint64_t label_ = 0;
+  std::optional<Instant> looked_at_;
+  bool is_asked_ = false;
 };
 
 }  // namespace th::archive

@@ -1,6 +1,7 @@
 #include "archive/standby/keeper.h"
 
 #include "archive/image.h"
+#include "archive/standby/sounding.h"
 #include "base/log.h"
 #include "base/metrics.h"
 #include "catalog/standby.h"
@@ -53,10 +54,12 @@ bool has_work(const Catalog& catalog) { return catalog.is_standby() || owes_purg
 
 }  // namespace
 
-StandbyKeeper::StandbyKeeper(Context context, Deployer& deployer, Opener open, Fn<void(Done<Unheard>)> purge)
+StandbyKeeper::StandbyKeeper(Context context, Deployer& deployer, Opener open, HeaderFetcher fetch,
+                             Fn<void(Done<Unheard>)> purge)
     : context_(context),
       deployer_(deployer),
       open_(std::move(open)),
+      fetch_(std::move(fetch)),
       purge_(std::move(purge)),
       timer_(context.env.loop) {
   context.bus.on<StandbyTime>([this](NodeId /*from*/, const StandbyTime& heard) {
@@ -84,32 +87,27 @@ void StandbyKeeper::begin(const std::string& place, ChangeOrigin origin, Done<Un
       unless_hung<BeginStandby>(context_.env.loop, kLongestVisit, std::move(change)));
 }
 
-// It only looks. The follower leaves the mark, once nothing can refuse the promotion any more.
+// The follower leaves the mark, once nothing can refuse the promotion any more.
 void StandbyKeeper::promote(bool awaits_primary, ChangeOrigin origin, Done<Unheard> done) {
-  Catalog trial = *context_.cluster.catalog();
+  const std::shared_ptr<const Catalog> catalog = context_.cluster.catalog();
+  Catalog trial = *catalog;
   if (Result<> possible = apply_change(trial, AskPromotion{}); !possible)
     return done(std::unexpected(possible.error()));
   auto change = [this, awaits_primary, origin = std::move(origin),
-                 done = std::move(done)](const Result<>& asked) mutable {
-    // The link may merely be full, and the follower looks again.
-    if (asked || asked.error().detail == Place::kHangs)
-      return context_.cluster.change(AskPromotion{awaits_primary}, std::move(done), std::move(origin));
-    if (asked.error().reason == kOtherSuccessor || asked.error().reason == kArchiveStopped)
-      return done(std::unexpected(asked.error()));
-    done(fail(
-        Code::conflict, "archive_unreached",
-        "the primary cannot be told through its archive: {}; make sure that it is stopped, and give --without-archive",
-        asked.error().detail));
+                 done = std::move(done)](const Result<>& possible) mutable {
+    if (!possible) return done(std::unexpected(possible.error()));
+    if (origin.given_up && *origin.given_up) return done(fail(Code::unavailable, "timeout", "the client did not wait"));
+    origin.arrived = context_.env.loop.now();
+    context_.cluster.change(AskPromotion{awaits_primary}, std::move(done), std::move(origin));
   };
-  if (!awaits_primary || !trial.is_standby()) return change({});
-  const Result<Place> opened = open_(trial.standby->place);
-  if (!opened) return change(std::unexpected(opened.error()));
-  opened->run(
-      context_.env,
-      [own = Successor{trial.standby->label, trial.cluster}](ObjectStore& store) -> Result<> {
-        return check_successor(store, own, TH_TRY(read_followed_head(store, own.label)));
-      },
-      unless_hung<void>(context_.env.loop, kLongestVisit, std::move(change)));
+  if (!awaits_primary || !catalog->is_standby()) return change({});
+  const Standby& standby = *catalog->standby;
+  const Result<Place> opened = open_(standby.place);
+  const Place place = opened ? *opened : Place(opened.error());
+  const Successor own{standby.label, catalog->cluster};
+  Result<Catalog> primary = primary_catalog(standby);
+  if (is_being_promoted(standby) || !primary) return check_archive(context_.env, place, own, std::move(change));
+  sound_primary(context_.env, fetch_, place, *std::move(primary), own, std::move(change));
 }
 
 void StandbyKeeper::tick() {
@@ -130,7 +128,7 @@ void StandbyKeeper::tick() {
   }
   if (follower_) watch_follower();
   if (leads && catalog->is_standby() && !follower_ && now >= retry_at_) {
-    follower_ = std::make_unique<Follower>(context_, deployer_, open_(catalog->standby->place),
+    follower_ = std::make_unique<Follower>(context_, deployer_, open_(catalog->standby->place), fetch_,
                                            std::bind_front(&StandbyKeeper::spread_time, this));
   }
   if (follower_ && gives_up_on_archive()) follower_->promote();

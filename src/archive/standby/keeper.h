@@ -12,7 +12,7 @@ class StandbyKeeper {
   using Opener = Fn<Result<Place>(const std::string& place)>;
 
   // `purge` takes what was deleted off every disk, and out of a primary's archive.
-  StandbyKeeper(Context context, Deployer& deployer, Opener open, Fn<void(Done<Unheard>)> purge);
+  StandbyKeeper(Context context, Deployer& deployer, Opener open, HeaderFetcher fetch, Fn<void(Done<Unheard>)> purge);
 
   // Both run on any node, and succeed once the catalog has the change.
   void begin(const std::string& place, ChangeOrigin origin, Done<Unheard> done);
@@ -31,6 +31,7 @@ class StandbyKeeper {
   Context context_;
   Deployer& deployer_;
   Opener open_;
+  HeaderFetcher fetch_;
   Fn<void(Done<Unheard>)> purge_;
   Timer timer_;
 

@@ -8,14 +8,25 @@ Result<Marks> read_marks(ObjectStore& store, std::uint64_t label, const Head& he
   return Marks{end.transform([](HandedOver mark) { return mark.epoch; }), stop && stop->epoch >= head.written};
 }
 
-Result<> mark_stopped(ObjectStore& store, ClusterId own, Epoch epoch) {
-  return write(store, kStoppedName, Stopped{TH_TRY(read_own_label(store, own)).id, epoch});
+bool is_marked_as_stopped(ObjectStore& store, std::uint64_t label) {
+  const Result<std::optional<Stopped>> stop = read_mark<Stopped>(store, kStoppedName, label);
+  if (!stop || !*stop) return false;
+  const Result<Head> head = read_head(store);
+  return head && (*stop)->epoch >= head->written;
+}
+
+Result<> answer_inquiry(ObjectStore& store, ClusterId own) {
+  const Inquiry inquiry = TH_TRY(read<Inquiry>(store, kInquiryName));
+  if (TH_TRY(read_head(store)).written != inquiry.head || is_marked_as_stopped(store, inquiry.label)) return {};
+  if (TH_TRY(read_own_label(store, own)).id != inquiry.label) return {};
+  return write(store, kStoppedName, Stopped{inquiry.label, inquiry.head});
 }
 
 std::unexpected<Error> archive_stopped() {
-  return fail(Code::conflict, kArchiveStopped,
-              "the primary has stopped this archive, and may have taken writes since; start the archive again, or stop "
-              "the primary and give --without-archive");
+  return fail(
+      Code::conflict, kArchiveStopped,
+      "the primary has stopped this archive, or paused it after `folder adopt`, and may have taken writes since; "
+      "start the archive again, or stop the primary and give --without-archive");
 }
 
 std::unexpected<Error> other_successor() {

@@ -15,8 +15,10 @@ struct Marks {
 };
 
 Result<Marks> read_marks(ObjectStore& store, std::uint64_t label, const Head& head);
-// By a primary that has stopped its archive at this epoch.
-Result<> mark_stopped(ObjectStore& store, ClusterId own, Epoch epoch);
+// False also if that cannot be read.
+bool is_marked_as_stopped(ObjectStore& store, std::uint64_t label);
+// By a cluster whose archive is paused. It marks that as stopped, if a standby has asked since the latest head.
+Result<> answer_inquiry(ObjectStore& store, ClusterId own);
 
 // Fails if the primary would not hand over to this standby. It changes nothing.
 Result<> check_successor(ObjectStore& store, const Successor& own, const Head& head);

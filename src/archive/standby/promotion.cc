@@ -36,6 +36,10 @@ Result<Promotion::Step> Promotion::next(const Stretch& stretch, const Catalog& p
     if (primary.level >= kStandbyLevel) return Step::read_on;
     return fail(Code::unavailable, "old_primary", "the primary is too old to hand over, and must be stopped");
   }
+  if (!has_stopped && heard_at_ && same_until_ - *heard_at_ < kLeastSilence) {
+    return fail(Code::unavailable, "primary_unreached",
+                "the primary still runs, but has yet to answer through the archive; mend its link, or stop it");
+  }
   if (!has_stopped) return Step::end;
   return fail(Code::unavailable, "archive_behind",
               "the primary has handed over, but its last writes have yet to reach the archive");

@@ -8,8 +8,8 @@ namespace th::archive {
 // backlog or a new fill costs time and nothing else.
 //
 // The standby first catches up with what the archive had when the promotion was asked for. Only then is the primary
-// asked to hand over. After that it follows to the primary's last write, unless it finds the head the same for so long
-// that the primary must be dead.
+// asked to hand over. After that it follows to the primary's last write, unless for a long time the head has stayed the
+// same and the primary has answered no call, so that it must be dead or cut off from all.
 class Promotion {
  public:
   enum class Step : std::uint8_t { read_on, ask_primary, end, end_with_all };
@@ -17,6 +17,7 @@ class Promotion {
   // One reading, which began and ended at these times. `is_asked` is as of its beginning.
   void note_head(const Stretch& stretch, Instant began, Instant ended, bool is_asked);
   void note_mark(Instant now) { marked_at_ = now; }
+  void note_life(Instant now) { heard_at_ = now; }
   // The standby has applied that stretch, and has this catalog of the primary's. An error says what it waits for.
   Result<Step> next(const Stretch& stretch, const Catalog& primary, bool awaits_primary) const;
 
@@ -25,6 +26,7 @@ class Promotion {
 
   std::optional<Epoch> goal_;
   std::optional<Instant> marked_at_;
+  std::optional<Instant> heard_at_;
   Epoch written_;
   Instant written_by_;  // The head has stayed the same from then,
   Instant same_until_;  // up to here.

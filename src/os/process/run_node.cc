@@ -10,6 +10,7 @@
 #include "node/unreadable_log.h"
 #include "os/disk/boot_memory.h"
 #include "os/disk/rocks_store.h"
+#include "os/http/fetch_headers.h"
 #include "os/http/http_server.h"
 #include "os/net/build_mark.h"
 #include "os/net/peer_network.h"
@@ -84,6 +85,7 @@ NodeOptions node_options(const NodeConfig& config, const Resources& resources) {
   options.api.formation_token = sha256(formation_token(resources.credentials.secret));
   options.api.monitoring_token = sha256(monitoring_token(resources.credentials.secret));
   options.api.find_zone = find_system_zone;
+  options.fetch_headers = fetch_headers;
   options.open_store = [key = resources.archive_key](const std::string& place) -> Result<std::shared_ptr<ObjectStore>> {
     const char* const mark = std::getenv(kCopyMarkVariable);  // NOLINT(concurrency-mt-unsafe): never set here.
     if (std::error_code error; mark != nullptr && (std::filesystem::exists(mark, error) || error))
