@@ -1175,5 +1175,9 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A kept window could outlive a purge](window-put-back-after-a-purge.md)
 - [A kept window could hold erased values after a purge](a-window-outlasts-a-purge.md)
 - [Many busy partitions cost a host all its kept windows](many-trails-drop-all-windows.md)
+- [A first scan went on for ten seconds after its caller had gone](a-first-scan-outlasts-its-caller.md)
+- [A call whose own node had died went on until its deadline](work-outlasts-a-dead-node.md)
+- [One lost answer could leave a node's calls without a coordinator](a-lost-probe-strands-calls.md)
+- [Compaction waited for a thread of the lowest priority](compaction-waits-for-a-step-of-sums.md)
 - [A host that borrowed a leader became the last](a-borrower-adds-up-all-its-windows-again.md)
 - [The counts of cuts took up to 0.8 MB for each partition and table](counts-of-cuts-take-memory.md)

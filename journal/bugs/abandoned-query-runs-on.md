@@ -14,4 +14,4 @@
 
 **Cost:** One load and one reading of a clock for each millisecond of work.
 
-**What failed:** Two things still outlast a client. A service's first scan for a running tally goes on for up to 10 s, as no retry could succeed otherwise. And if the entry node or the coordinator dies, the others work until the deadline.
+**What failed:** It left [first scans](a-first-scan-outlasts-its-caller.md) and [the calls of dead nodes](work-outlasts-a-dead-node.md), which were mended later.

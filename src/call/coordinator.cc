@@ -7,6 +7,9 @@
 namespace th {
 namespace {
 
+// A door that has only lost its connection sends the call again within some milliseconds.
+constexpr Duration kPatienceWithADoor = 500ms;
+
 CallOutcome refusal(const CallId& id, std::unexpected<Error> error) { return {.id = id, .result = std::move(error)}; }
 
 }  // namespace
@@ -38,9 +41,29 @@ Coordinator::Coordinator(Env& env, Bus& bus, Replicas& replicas, Cluster& cluste
     found->second.held.reset();
     if (const auto execution = found->second.execution.lock()) execution->cancel();
   });
+  bus.on_peer_reset([this](NodeId peer, Lane lane) {
+    if (lane == Lane::calls) orphan_calls(peer);
+  });
   replicas.on_leader_change([this](GroupId group, LeaderHint /*hint*/) {
     if (kind_of(group) == GroupKind::results) env_.loop.post([this, group] { open_term(group); });
   });
+}
+
+// If the door has died, so have its clients' connections, and nobody can ask for a call without a key again.
+void Coordinator::orphan_calls(NodeId door) {
+  const Instant now = env_.loop.now();
+  for (auto& [forwarding, call] : unkeyed_) {
+    if (call.door != door || call.orphaned_at || call.execution.expired() ||
+        call.deadline <= now + 2 * kPatienceWithADoor)
+      continue;
+    call.orphaned_at = now;
+    env_.loop.start_timer(kPatienceWithADoor, [this, forwarding, now] {
+      const auto found = unkeyed_.find(forwarding);
+      if (found == unkeyed_.end() || found->second.orphaned_at != now) return;
+      found->second.is_abandoned = true;
+      if (const auto execution = found->second.execution.lock()) execution->cancel();
+    });
+  }
 }
 
 void Coordinator::serve(ToCoordinator message, NodeId door, Respond respond) {
@@ -57,7 +80,7 @@ void Coordinator::accept(Arrival arrival) {
     const auto running = running_.find(arrival.call.key->key);
     if (running != running_.end()) return join(running->second, std::move(arrival));
   } else if (const auto first = unkeyed_.find(arrival.call.forwarding); first != unkeyed_.end()) {
-    return join(first->second, std::move(arrival.respond));
+    return join(first->second, std::move(arrival));
   }
   const LeaderHint hint = parts_.replicas.hint(arrival.group);
   const auto machine = parts_.replicas.leads(arrival.group) ? parts_.replicas.machine(arrival.group) : nullptr;
@@ -89,8 +112,8 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
     setup.on_leaderless = [this, door = arrival.door, forwarding] { bus_.send(door, CallWaits{forwarding}); };
   const auto execution = std::make_shared<Execution>(
       parts_, std::move(setup),
-      [this, key, forwarding, deadline = arrival.deadline, id, door = arrival.door,
-       respond = std::move(arrival.respond)](CallOutcome outcome, Execution::Unstored unstored) mutable {
+      [this, key, forwarding, id, door = arrival.door, respond = std::move(arrival.respond)](
+          CallOutcome outcome, Execution::Unstored unstored) mutable {
         executing_.erase(id);
         const CallTiming& timing = outcome.timing;
         if (on_host_queue_) on_host_queue_(Duration(std::min(*timing.queue_us, timing.fan_out->most_us)));
@@ -101,13 +124,16 @@ void Coordinator::execute(Arrival arrival, Term term, Execution::Floor floor) {
         if (!key && unstored && door != env_.self)
           hold_if_large(unkeyed_.at(forwarding), outcome, *std::move(unstored));
         const bool superseded = !outcome.result && outcome.result.error().reason == kSuperseded;
-        ToCoordinator::Reply reply = std::move(outcome);
+        Result<ToCoordinator::Reply> reply = std::move(outcome);
         if (superseded) reply = parts_.replicas.hint(id.group);
-        if (!key) end_unkeyed(forwarding, deadline, reply, is_stored);
+        // A door that still waits sends it again.
+        if (!key && unkeyed_.at(forwarding).is_abandoned)
+          reply = fail(Code::unavailable, "unreachable", "the connection to node {} broke", door);
+        if (!key) end_unkeyed(forwarding, reply, is_stored);
         respond(std::move(reply));
       });
   if (key) running_.emplace(key->key, Running{id, term, key->fingerprint, execution});
-  if (!key) unkeyed_[forwarding].execution = execution;
+  if (!key) unkeyed_[forwarding] = {.execution = execution, .door = arrival.door, .deadline = arrival.deadline};
   count_calls(+1);
   executing_.insert(id);
   execution->start();
@@ -119,8 +145,11 @@ std::optional<CallId> Coordinator::oldest_running(GroupId group) const {
   return *oldest;
 }
 
-void Coordinator::join(Unkeyed& first, Respond respond) {
+void Coordinator::join(Unkeyed& first, Arrival arrival) {
   TH_PROBE("unkeyed_call_came_again");
+  first.door = arrival.door;
+  first.orphaned_at.reset();
+  Respond& respond = arrival.respond;
   if (first.held) return respond(first.held->head);
   if (!first.stored) return first.repeats.push_back(std::move(respond));
   auto find = [id = *first.stored](const ResultStore& results) {
@@ -153,14 +182,14 @@ void Coordinator::read_held(const ReadHeld& wish, Respond respond) {
   respond(std::move(piece));
 }
 
-void Coordinator::end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply,
-                              bool is_stored) {
+void Coordinator::end_unkeyed(const Forwarding& forwarding, const Result<ToCoordinator::Reply>& reply, bool is_stored) {
   Unkeyed& call = unkeyed_.at(forwarding);
   for (Respond& repeat : std::exchange(call.repeats, {})) repeat(reply);
-  const auto* const outcome = std::get_if<CallOutcome>(&reply);
+  const auto* const outcome = reply ? std::get_if<CallOutcome>(&*reply) : nullptr;
   if (outcome == nullptr || !outcome->result || !(is_stored || call.held)) return void(unkeyed_.erase(forwarding));
   if (is_stored) call.stored = outcome->id;
-  env_.loop.start_timer(std::max(deadline - env_.loop.now(), 0us), [this, forwarding] { unkeyed_.erase(forwarding); });
+  env_.loop.start_timer(std::max(call.deadline - env_.loop.now(), 0us),
+                        [this, forwarding] { unkeyed_.erase(forwarding); });
 }
 
 void Coordinator::join(Running& running, Arrival arrival) {

@@ -64,6 +64,10 @@ class Coordinator {
     std::optional<CallId> stored;
     std::unique_ptr<Held> held;
     std::weak_ptr<Execution> execution;
+    NodeId door;  // Of its latest arrival.
+    Instant deadline;
+    std::optional<Instant> orphaned_at;  // The connection to that node has broken since.
+    bool is_abandoned = false;
   };
   struct Terms {
     Term open;  // The latest in which this node, as leader, had applied all entries of earlier leaders.
@@ -74,9 +78,10 @@ class Coordinator {
   void open_term(GroupId group);
   void execute(Arrival arrival, Term term, Execution::Floor floor);
   void join(Running& running, Arrival arrival);
-  void join(Unkeyed& first, Respond respond);
+  void join(Unkeyed& first, Arrival arrival);
+  void orphan_calls(NodeId door);
   void hold_if_large(Unkeyed& call, CallOutcome& outcome, MemoryAccount::Lease lease);
-  void end_unkeyed(const Forwarding& forwarding, Instant deadline, const ToCoordinator::Reply& reply, bool is_stored);
+  void end_unkeyed(const Forwarding& forwarding, const Result<ToCoordinator::Reply>& reply, bool is_stored);
   void read_held(const ReadHeld& wish, Respond respond);
   void release_key(const Digest& key, const CallOutcome& outcome);
   void replay(const CallId& running, Arrival arrival, Error if_none);

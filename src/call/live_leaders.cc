@@ -41,15 +41,13 @@ void LiveLeaders::probe(GroupId group) {
   const NodeId id = router_.leader(group);
   Node& node = nodes_[id];
   const Instant now = env_.loop.now();
-  if (!id || id == env_.self || node.is_probed || (node.probed && now - *node.probed < env_.limits.doubt_host_after))
-    return;
+  // It does not wait for the last one, whose answer may have been lost.
+  if (!id || id == env_.self || (node.probed && now - *node.probed < env_.limits.doubt_host_after)) return;
   node.probed = now;
   note_silence(id);
-  node.is_probed = true;
   // The id of a call that never started.
   const ToCoordinator question{.group = group, .wish = CallId{.group = group}};
   router_.ask_leader(group, question, kLongestProbe, [this, id](const Result<ToCoordinator::Reply>& reply) {
-    nodes_[id].is_probed = false;
     if (reply) note_answer(id);
   });
 }

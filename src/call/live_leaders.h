@@ -23,7 +23,6 @@ class LiveLeaders {
     std::optional<Instant> heard;
     std::optional<Instant> probed;
     std::optional<Instant> silent_since;
-    bool is_probed = false;  // Still.
   };
 
   bool is_live(NodeId id);

@@ -34,6 +34,8 @@ class Relay::Errand final : Waves::Asker, public std::enable_shared_from_this<Er
       legs_[leg].ask = relay_.waves_.order(order_.legs[leg].host, /*legs=*/0, *this, leg);
   }
 
+  Instant deadline() const { return deadline_; }
+
   // With what the legs have given so far.
   void conclude() {
     const auto self = shared_from_this();
@@ -163,6 +165,15 @@ void Relay::forward(Order order, ReplyBox& box) {
 
 void Relay::withdraw(NodeId coordinator, AskId order) {
   if (const auto found = errands_.find({coordinator, order}); found != errands_.end()) found->second->conclude();
+}
+
+void Relay::withdraw_all(NodeId coordinator, Instant beyond) {
+  std::vector<AskId> orders;
+  for (const auto& [name, errand] : errands_) {
+    if (name.first == coordinator && errand->deadline() > beyond) orders.push_back(name.second);
+  }
+  std::ranges::sort(orders);
+  for (const AskId order : orders) withdraw(coordinator, order);
 }
 
 void Relay::forward(const Poll& poll, ReplyBox& box) {

@@ -21,6 +21,7 @@ class Relay final : ShardHost::Forwarder {
   void forward(Order order, ReplyBox& box) override;
   void forward(const Poll& poll, ReplyBox& box) override;
   void withdraw(NodeId coordinator, AskId order) override;
+  void withdraw_all(NodeId coordinator, Instant beyond) override;
 
   Env& env_;
   Waves& waves_;

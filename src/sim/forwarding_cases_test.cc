@@ -1,4 +1,5 @@
 #include "base/contains.h"
+#include "base/metrics.h"
 #include "sim/publications.h"
 #include "sim/test_script.h"
 
@@ -157,6 +158,87 @@ TEST_P(Forwarded, ACallWithoutAKeyThatMeetsTwoCoordinatorsStoresOneResult) {
   EXPECT_EQ(std::ranges::count_if(bed.host(successor).disk().copy().pairs, is_result), 1);
 }
 
+TEST_P(Forwarded, ACallWithoutAKeyOutlastsTheLostAnswersToItsProbes) {
+  const NodeId door(5);
+  restart(door);
+  ASSERT_TRUE(world.run_until([&] { return bed.node(door)->cluster().ready(); }, 30s));
+  drop("probes", [&](const fake::Packet& packet) { return packet.from == door && is<ToCoordinator>(packet); });
+  const Expected reply = send(ask({}), door, 2s);
+  world.run_for(50ms);
+  lift("probes");
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+// Its hosts' scans are stalled until a node is lost.
+class Orphaned : public Script {
+ protected:
+  Expected start_a_call() {
+    drop("watch", [this](const fake::Packet& packet) {
+      const bool has_orders = !read<Wave>(packet).value_or(Wave()).orders.empty();
+      if (has_orders && is_gateway(packet.from)) coordinator = packet.from;
+      return false;
+    });
+    stall_scans(true);
+    Expected reply = send(query("select count(*) from marks where account % 2 = 0"), door, 30s);
+    EXPECT_TRUE(world.run_until([this] { return static_cast<bool>(coordinator); }, 1s));
+    world.run_for(50ms);
+    lift("watch");
+    return reply;
+  }
+  void stall_scans(bool stalls) {
+    for (const NodeId node : bed.nodes()) {
+      if (!is_gateway(node) && bed.node(node) != nullptr) bed.host(node).stall(Pool::scan, stalls);
+    }
+  }
+  double scanned_rows() {
+    double rows = 0;
+    for (const NodeId node : bed.nodes())
+      rows += bed.node(node) != nullptr ? bed.metrics(node).counter("shard_rows_total", "").Value() : 0;
+    return rows;
+  }
+  // From a second after now on.
+  double later_rows() {
+    world.run_for(1s);
+    const double before = scanned_rows();
+    stall_scans(false);
+    world.run_for(2s);
+    return scanned_rows() - before;
+  }
+
+  NodeId door{5};
+  NodeId coordinator;
+};
+
+TEST_P(Orphaned, ACallGoesOnWhileItsNodesLive) {
+  const Expected reply = start_a_call();
+  EXPECT_GT(later_rows(), 0);
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+TEST_P(Orphaned, ACallStopsOnceItsDoorHasDied) {
+  start_a_call();
+  bed.host(door).crash();
+  EXPECT_EQ(later_rows(), 0);
+}
+
+TEST_P(Orphaned, ACallStopsOnceItsDoorAndCoordinatorHaveDied) {
+  door = kGateway;
+  start_a_call();
+  ASSERT_EQ(coordinator, door);
+  bed.host(door).crash();
+  EXPECT_EQ(later_rows(), 0);
+}
+
+TEST_P(Orphaned, ACallOutlastsTheBreakOfAllItsConnections) {
+  const Expected reply = start_a_call();
+  for (const NodeId node : bed.nodes()) {
+    if (node != coordinator) net.reset(node, coordinator);
+  }
+  EXPECT_GT(later_rows(), 0);
+  EXPECT_THAT(await(reply), HasStatus(200));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Orphaned, kScriptSeeds);
 INSTANTIATE_TEST_SUITE_P(Seeds, Forwarded, kScriptSeeds);
 
 }  // namespace

@@ -59,6 +59,7 @@ class Testbed {
   Release default_release = this_release();
   // Of a node that runs.
   Level level(NodeId id) { return running_.at(id).env->level; }
+  Metrics& metrics(NodeId id) { return running_.at(id).env->metrics; }
 
   // Sends a request as the admin unless it has a token, and calls `done` once, later.
   void send(NodeId via, HttpRequest request, Duration patience, Fn<void(Reply)> done);

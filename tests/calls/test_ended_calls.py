@@ -3,6 +3,9 @@
 import json
 import select
 import time
+from collections.abc import Sequence
+from contextlib import closing
+from http.client import HTTPConnection
 from pathlib import Path
 
 import payments
@@ -87,8 +90,8 @@ def test_a_function_that_runs_for_a_failed_call_is_stopped(start_cluster: StartC
     assert cluster.call("payments/slow", {"spin": SECOND // 10, "most": 1000}).ok() == 100
 
 
-def cpu_s(cluster: Cluster) -> float:
-    stats = (Path(f"/proc/{cluster.pid(node)}/stat").read_text().split() for node in cluster.ids)
+def cpu_s(cluster: Cluster, nodes: Sequence[int] = ()) -> float:
+    stats = (Path(f"/proc/{cluster.pid(node)}/stat").read_text().split() for node in nodes or cluster.ids)
     return sum(int(stat[13]) + int(stat[14]) for stat in stats) / 100
 
 
@@ -99,10 +102,8 @@ ENDLESS_CALLS = {
 }
 
 
-@pytest.mark.parametrize("busy", ENDLESS_CALLS)
-def test_a_call_stops_once_its_client_has_hung_up(start_cluster: StartCluster, wasm: Path, busy: str) -> None:
-    """Each would run until its cap of 10 s of CPU ended it."""
-    cluster = serve(start_cluster, wasm)
+def start_endless(cluster: Cluster, busy: str) -> HTTPConnection:
+    """It would run until its cap of 10 s of CPU ended it."""
     path, body = ENDLESS_CALLS[busy]
     headers = {"Authorization": f"Bearer {cluster.token}", "Content-Type": "application/json"}
     connection = connect(cluster.url(1))
@@ -110,13 +111,30 @@ def test_a_call_stops_once_its_client_has_hung_up(start_cluster: StartCluster, w
     connection.request("POST", path, json.dumps(body), headers | {"Tallyhost-Deadline-Ms": "60000"})
     eventually(lambda: cpu_s(cluster) > before_s + 1, "the call to run")
     assert not select.select([connection.sock], [], [], 0)[0], receive(connection)
-    connection.close()
-    hung_up_s = cpu_s(cluster)
+    return connection
+
+
+def expect_quiet_soon(cluster: Cluster, nodes: Sequence[int] = ()) -> None:
+    ended_s = cpu_s(cluster, nodes)
 
     def is_quiet() -> bool:
-        start_s = cpu_s(cluster)
+        start_s = cpu_s(cluster, nodes)
         time.sleep(0.5)
-        return cpu_s(cluster) < start_s + 0.25
+        return cpu_s(cluster, nodes) < start_s + 0.25
 
     eventually(is_quiet, "the nodes to be idle")
-    assert cpu_s(cluster) < hung_up_s + 6
+    assert cpu_s(cluster, nodes) < ended_s + 6
+
+
+@pytest.mark.parametrize("busy", ENDLESS_CALLS)
+def test_a_call_stops_once_its_client_has_hung_up(start_cluster: StartCluster, wasm: Path, busy: str) -> None:
+    cluster = serve(start_cluster, wasm)
+    start_endless(cluster, busy).close()
+    expect_quiet_soon(cluster)
+
+
+def test_a_call_stops_once_its_node_has_died(start_cluster: StartCluster, wasm: Path) -> None:
+    cluster = serve(start_cluster, wasm)
+    with closing(start_endless(cluster, "hosts")):
+        cluster.kill(1)
+        expect_quiet_soon(cluster, [2, 3])

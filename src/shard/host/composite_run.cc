@@ -21,9 +21,7 @@ constexpr double kRowsForEachWanted = 256;
 constexpr double kMostSpareRows = 8192;
 // Each later search goes at most this many times as far back as the last.
 constexpr double kMostGrowth = 32;
-// A scan for a running partial goes on for this long when its call has ended, so that a retry finds the partial. Only
-// so many do at once.
-constexpr Duration kPatienceOfAScan = 10s;
+// So many scans for running partials may outlast their calls at once.
 constexpr std::size_t kMostPatientScans = 16;
 // An order that has waited this often for others, whose partials were then of no use to it, makes its own.
 constexpr int kMostWaits = 2;
@@ -206,9 +204,13 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       const auto [making, is_first] = owner_.making_.try_emplace(running_order_->name());
       if (!is_first && waits_++ < kMostWaits) {
         TH_PROBE("running.waited");
-        return making->second.push_back([self = shared_from_this()] { self->follow(); });
+        making->second.audience->add(part_, loop_.now());
+        return making->second.waiting.push_back([self = shared_from_this()] { self->follow(); });
       }
-      if (is_first) making_ = making->first;
+      if (is_first) {
+        making_ = making->first;
+        making->second.audience = std::make_shared<running::Audience>(part_, loop_.now());
+      }
     }
     read_labels();
     if (makes || !running_order_) return run_windows();
@@ -278,9 +280,11 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
   // After a cap or a trap, the outcome of a plain run stands.
   void scan(std::size_t window, Fn<void(Outcome)> done) {
     OrderRun::Setup setup = order_of(window);
+    std::shared_ptr<running::Audience> audience;
     // A query has a long deadline, and is to stop when it is cancelled.
     if (making_ && owner_.making_.size() <= kMostPatientScans && !query::is_query(setup.job.native)) {
-      setup.deadline = std::max(setup.deadline, loop_.now() + kPatienceOfAScan);
+      audience = owner_.making_.at(*making_).audience;
+      setup.deadline = loop_.now() + owner_.env_.limits.longest_deadline;
       setup.withdrawn = nullptr;
     }
     auto on_scanned = [self = shared_from_this(), window, done = std::move(done)](Outcome outcome) mutable {
@@ -292,7 +296,7 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
       again.plain = true;
       self->run(std::move(again), std::move(done));
     };
-    running_order_->scan(window, owner_.scheduler_, std::move(setup), std::move(on_scanned));
+    running_order_->scan(window, owner_.scheduler_, std::move(setup), std::move(audience), std::move(on_scanned));
   }
 
   void drop_windows() {
@@ -431,8 +435,8 @@ class CompositeRunner::Run : public std::enable_shared_from_this<Run> {
 
   void stop_making() {
     if (!making_) return;
-    auto waiting = owner_.making_.extract(*std::exchange(making_, std::nullopt));
-    for (Task& task : waiting.mapped()) task();
+    auto making = owner_.making_.extract(*std::exchange(making_, std::nullopt));
+    for (Task& task : making.mapped().waiting) task();
   }
 
   void offer_for_comparison() {

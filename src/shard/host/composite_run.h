@@ -33,8 +33,12 @@ class CompositeRunner {
   ReuseComparison& comparison_;
   OwnPieces pieces_;
   WindowRoom::Turns turns_;
-  // The running partials that are being made, and what waits for each.
-  std::map<running::RunningOrder::Name, std::vector<Task>> making_;
+  // Of a running partial.
+  struct Making {
+    std::shared_ptr<running::Audience> audience;
+    std::vector<Task> waiting;
+  };
+  std::map<running::RunningOrder::Name, Making> making_;
 };
 
 }  // namespace th

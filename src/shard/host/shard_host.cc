@@ -18,6 +18,8 @@ namespace {
 // Splitting an order shortens its wait and adds to its cost, which matters once there are other orders.
 constexpr Duration kWorthAnIdleWorker = 3ms;
 constexpr Duration kWorthABusyWorker = 25ms;
+// An order with no more time than this is left to its deadline.
+constexpr Duration kEndsSoon = 1s;
 
 // Null unless the node has a sound replica.
 std::shared_ptr<const PartitionVersion> version_of(const Replicas& replicas, GroupId group) {
@@ -73,6 +75,20 @@ ShardHost::ShardHost(Env& env, Bus& bus, Replicas& replicas, Artifacts& artifact
   meter_.watch({[this] { return scheduler_.busy(); }, [this] { return scheduler_.busy_with_calls(); },
                 [this] { return scheduler_.queueing_delay(); }, [this] { return runner_.sums().disk_delay(); }});
   bus.on<Wave>([this](NodeId from, Wave wave) { on_wave(from, std::move(wave)); });
+  bus.on_peer_reset([this](NodeId peer, Lane lane) {
+    if (lane == Lane::calls) orphan_orders(peer);
+  });
+}
+
+// The coordinator has died, or orders them again. One that has not noticed the break does so when they report it.
+void ShardHost::orphan_orders(NodeId coordinator) {
+  const Instant beyond = env_.loop.now() + kEndsSoon;
+  for (auto& [name, order] : open_) {
+    if (name.first != coordinator || order.deadline <= beyond) continue;
+    order.is_orphaned = true;
+    order.withdrawn->store(true);
+  }
+  forwarder_->withdraw_all(coordinator, beyond);
 }
 
 ReplyBox& ShardHost::box(NodeId coordinator) {
@@ -100,17 +116,18 @@ void ShardHost::on_wave(NodeId from, Wave wave) {
     }
   }
   std::array<std::vector<Order>, 2> by_fence;
+  const Instant now = env_.loop.now();
   for (Order& order : wave.orders) {
     if (order.legs.empty()) {
-      withdrawn_.try_emplace({from, order.id}, std::make_shared<std::atomic<bool>>());
+      open_.try_emplace({from, order.id}, Open{now + Duration(order.time_left_us)});
       by_fence[order.witnessed ? 1 : 0].push_back(std::move(order));
     } else {
       forwarder_->forward(std::move(order), replies);
     }
   }
   for (const AskId id : wave.withdrawals) {
-    const auto found = withdrawn_.find({from, id});
-    found != withdrawn_.end() ? found->second->store(true) : forwarder_->withdraw(from, id);
+    const auto found = open_.find({from, id});
+    found != open_.end() ? found->second.withdrawn->store(true) : forwarder_->withdraw(from, id);
   }
   for (std::vector<Order>& orders : by_fence) {
     if (!orders.empty()) fence(from, std::move(orders));
@@ -192,7 +209,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
 
   const Instant deadline = accepted.arrived + Duration(accepted.order.time_left_us);
   const Instant fenced = accepted.wave->fenced;
-  const auto withdrawn = withdrawn_.find({accepted.coordinator, accepted.order.id});
+  const auto open = open_.find({accepted.coordinator, accepted.order.id});
   OrderRun::Setup setup{.order = std::move(accepted.order),
                         .job = std::move(accepted.job),
                         .program = std::move(program),
@@ -200,7 +217,7 @@ void ShardHost::run(Accepted accepted, std::shared_ptr<const Program> program) {
                         .pinned = std::move(accepted.wave),
                         .deadline = deadline,
                         .worth_a_worker = open_orders_ == 1 ? kWorthAnIdleWorker : kWorthABusyWorker,
-                        .withdrawn = withdrawn != withdrawn_.end() ? withdrawn->second : nullptr,
+                        .withdrawn = open != open_.end() ? open->second.withdrawn : nullptr,
                         .holder = accepted.call};
   setup.dear = setup.turn().cost > env_.limits.call_wait_target;
   Fn<void(OrderRun::Outcome&)> pin = setup.order.pin->id ? pins_.apply(setup, report.covered) : nullptr;
@@ -296,7 +313,8 @@ KeptStore::Origin ShardHost::origin_of(const Report& report, std::uint64_t job) 
 
 void ShardHost::reply(NodeId coordinator, Report report, Instant deadline) {
   --open_orders_;
-  withdrawn_.erase({coordinator, report.id});
+  if (const auto open = open_.extract({coordinator, report.id}); open && open.mapped().is_orphaned && !report.partial)
+    report.partial = fail(Code::io, "orphaned", "the connection to node {} broke", coordinator);
   box(coordinator).add(std::move(report), deadline);
 }
 

@@ -35,6 +35,8 @@ class ShardHost {
     virtual void forward(Order order, ReplyBox& box) = 0;
     virtual void forward(const Poll& poll, ReplyBox& box) = 0;
     virtual void withdraw(NodeId coordinator, AskId order) = 0;
+    // Those whose deadlines are later.
+    virtual void withdraw_all(NodeId coordinator, Instant beyond) = 0;
   };
   void set_forwarder(Forwarder& forwarder) { forwarder_ = &forwarder; }
   ReplyBox& box(NodeId coordinator);
@@ -54,7 +56,14 @@ class ShardHost {
     std::shared_ptr<MemoryAccount::Holder> call;
   };
 
+  struct Open {
+    Instant deadline;
+    std::shared_ptr<std::atomic<bool>> withdrawn = std::make_shared<std::atomic<bool>>();
+    bool is_orphaned = false;
+  };
+
   void on_wave(NodeId from, Wave wave);
+  void orphan_orders(NodeId coordinator);
   void fence(NodeId from, std::vector<Order> orders);
   void load_program(Accepted accepted);
   void run(Accepted accepted, std::shared_ptr<const Program> program);
@@ -81,7 +90,7 @@ class ShardHost {
   std::map<NodeId, ReplyBox> boxes_;
   Forwarder* forwarder_ = nullptr;
   std::size_t open_orders_ = 0;
-  absl::flat_hash_map<std::pair<NodeId, AskId>, std::shared_ptr<std::atomic<bool>>> withdrawn_;  // Of open orders.
+  absl::flat_hash_map<std::pair<NodeId, AskId>, Open> open_;
   prometheus::Counter& waves_;
   prometheus::Counter& invocations_;
   prometheus::Counter& rows_;

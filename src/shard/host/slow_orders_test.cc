@@ -59,5 +59,31 @@ TEST_F(SlowOrders, AFunctionThatPassesItsCapOnColdBlocksIsToldSoInTheEnd) {
   for (int later = 0; later < 2; ++later) EXPECT_EQ(verdict(run(job, 800ms, /*plain=*/true)), "cpu");
 }
 
+TEST_F(SlowOrders, AFirstScanRestsWhileNobodyWaitsAndRetriesFinishIt) {
+  host_.world().limits().block_rows = host_.world().limits().memory_table_rows = 256;
+  for (int row = 0; row < 3000; ++row) host_.insert(0);
+  Job job = Host::job_for(kSums, R"("k":1)");
+  job.ranks.clear();
+  job.orderings = {{.keep = 3, .ascending = true}};
+  static int turns;
+  turns = 0;
+  guest_meter = [](std::string_view /*input*/, bool reads_rows) {
+    turns += reads_rows ? 1 : 0;
+    if (reads_rows) fake::Cpu::spend(150ms);
+  };
+  bool is_answered = false;
+  int tries = 0;
+  for (; !is_answered; ++tries) {
+    ASSERT_LT(tries, 10);
+    host_.order(job, 100ms, /*plain=*/false,
+                [&](const OrderRun::Outcome& outcome) { is_answered |= outcome.reused && outcome.disclosure; });
+    host_.world().run_for(100ms + 1s);
+    const int turns_by_then = turns;
+    host_.world().run_for(3s);
+    ASSERT_EQ(turns, turns_by_then) << "try " << tries;
+  }
+  EXPECT_GT(tries, 2);
+}
+
 }  // namespace
 }  // namespace th

@@ -203,8 +203,8 @@ double RunningOrder::guess_rows() const {
 }
 
 void RunningOrder::scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup setup,
-                        Fn<void(OrderRun::Outcome)> done) const {
-  scan_window(env_, scheduler, std::move(setup), windows_[window], scope_.moment, std::move(done));
+                        std::shared_ptr<Audience> audience, Fn<void(OrderRun::Outcome)> done) const {
+  scan_window(env_, scheduler, std::move(setup), windows_[window], scope_.moment, std::move(audience), std::move(done));
 }
 
 Result<> RunningOrder::keep(RunningPartial::Counted windows, std::uint64_t rows) {

@@ -29,7 +29,8 @@ class RunningOrder {
   // These are for making the partial from the outcomes of counted orders.
   Name name() const;
   // In place of such an order. See scan_window().
-  void scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup setup, Fn<void(OrderRun::Outcome)> done) const;
+  void scan(std::size_t window, Scheduler& scheduler, OrderRun::Setup setup, std::shared_ptr<Audience> audience,
+            Fn<void(OrderRun::Outcome)> done) const;
   Result<> keep(RunningPartial::Counted windows, std::uint64_t rows);
   // The scan has met a cap, so move() turns such orders away for a while.
   void rest() const;

@@ -13,16 +13,19 @@ using timeline::RowFeed;
 constexpr std::uint64_t kRowsOfATurn = 131072;
 // Fewer do not pay for merging another worker's tally.
 constexpr double kRowsWorthAWorker = 524288;
+constexpr Duration kBetweenLooksAtRest = 20ms;
 
 class WindowScan : public std::enable_shared_from_this<WindowScan> {
  public:
   WindowScan(Env& env, Scheduler& scheduler, OrderRun::Setup setup, Window window,
-             std::shared_ptr<const timeline::Moment> moment, Fn<void(OrderRun::Outcome)> done)
+             std::shared_ptr<const timeline::Moment> moment, std::shared_ptr<Audience> audience,
+             Fn<void(OrderRun::Outcome)> done)
       : env_(env),
         scheduler_(scheduler),
         setup_(std::move(setup)),
         window_(std::move(window)),
         moment_(std::move(moment)),
+        audience_(std::move(audience)),
         done_(std::move(done)) {}
 
   void start() {
@@ -63,14 +66,29 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
       const std::lock_guard lock(mutex_);
       if (sound_) sound_ = std::move(read);
     }
-    if (next_ < pieces_.size()) return submit(adder, dear_ ? Scheduler::Place::dear_front : Scheduler::Place::front);
+    if (next_ < pieces_.size() && wish() != Audience::Wish::rest) return go_on(adder);
+    if (next_ < pieces_.size()) return env_.loop.post([self = shared_from_this(), &adder] { self->rest(adder); });
     if (--working_ == 0) finish();
+  }
+
+  Audience::Wish wish() { return audience_ ? audience_->wish(env_.loop.now()) : Audience::Wish::go_on; }
+
+  void go_on(Adder& adder) { submit(adder, dear_ ? Scheduler::Place::dear_front : Scheduler::Place::front); }
+
+  // On the loop.
+  void rest(Adder& adder) {
+    if (wish() != Audience::Wish::rest) return go_on(adder);
+    env_.loop.start_timer(kBetweenLooksAtRest, [self = shared_from_this(), &adder] { self->rest(adder); });
   }
 
   Result<> read_some(Adder& adder) {
     const rows::Caching caching = dear_ ? rows::Caching::off : rows::Caching::on;
     RowFeed feed(env_, setup_, caching);
     for (std::uint64_t rows = 0; rows < kRowsOfATurn;) {
+      const Audience::Wish wished = wish();
+      if (wished == Audience::Wish::give_up)
+        return fail(Code::deadline, "slow_partitions", "a first scan took too long");
+      if (wished == Audience::Wish::rest) break;
       const std::size_t at = next_++;
       if (at >= pieces_.size()) break;
       const auto [shard, segment] = pieces_[at];
@@ -113,6 +131,7 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
   const OrderRun::Setup setup_;
   const Window window_;
   const std::shared_ptr<const timeline::Moment> moment_;
+  const std::shared_ptr<Audience> audience_;
   Fn<void(OrderRun::Outcome)> done_;
   const std::shared_ptr<MemoryAccount::Holder> holder_ = std::make_shared<MemoryAccount::Holder>(setup_.holder);
   std::vector<Piece> pieces_;
@@ -129,8 +148,10 @@ class WindowScan : public std::enable_shared_from_this<WindowScan> {
 }  // namespace
 
 void scan_window(Env& env, Scheduler& scheduler, OrderRun::Setup setup, Window window,
-                 std::shared_ptr<const timeline::Moment> moment, Fn<void(OrderRun::Outcome)> done) {
-  std::make_shared<WindowScan>(env, scheduler, std::move(setup), std::move(window), std::move(moment), std::move(done))
+                 std::shared_ptr<const timeline::Moment> moment, std::shared_ptr<Audience> audience,
+                 Fn<void(OrderRun::Outcome)> done) {
+  std::make_shared<WindowScan>(env, scheduler, std::move(setup), std::move(window), std::move(moment),
+                               std::move(audience), std::move(done))
       ->start();
 }
 

@@ -47,6 +47,11 @@ bool Cuts::is_refined(const Cut& cut) const {
   return chosen_.contains(cut);
 }
 
+void Cuts::forget_counts() {
+  const std::lock_guard lock(mutex_);
+  read_rows_ = decltype(read_rows_)();
+}
+
 std::size_t Cuts::counts_bytes() const {
   const std::lock_guard lock(mutex_);
   return read_rows_.capacity() * (sizeof(decltype(read_rows_)::value_type) + 1);

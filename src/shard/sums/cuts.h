@@ -32,6 +32,8 @@ class Cuts {
   std::optional<Cut> take_wanted(std::size_t most_refined);
   bool is_refined(const Cut& cut) const;
   std::size_t counts_bytes() const;
+  // Their blocks are then refined that much later.
+  void forget_counts();
 
  private:
   mutable std::mutex mutex_;

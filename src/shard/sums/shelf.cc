@@ -9,6 +9,22 @@ constexpr const char* kFolder = "sums";
 
 }  // namespace
 
+Shelf::Shelf(Env& env, MemoryAccount& account)
+    : env_(env),
+      counters_(env),
+      windows_(env),
+      counts_([this] { return counts_bytes(UINT64_MAX); }, std::bind_front(&Shelf::counts_bytes, this), account) {}
+
+std::uint64_t Shelf::counts_bytes(std::uint64_t most_bytes) {
+  const std::lock_guard lock(mutex_);
+  std::uint64_t total = 0;
+  for (const auto& [name, table] : tables_) {
+    const std::uint64_t size_bytes = table->cuts().counts_bytes();
+    total + size_bytes > most_bytes ? table->cuts().forget_counts() : void(total += size_bytes);
+  }
+  return total;
+}
+
 std::shared_ptr<TableSums> Shelf::find_or_add(Name name) {
   const std::lock_guard lock(mutex_);
   std::shared_ptr<TableSums>& table = tables_[name];

@@ -13,7 +13,7 @@ class Shelf {
  public:
   using Name = std::pair<PartitionId, TableId>;
 
-  explicit Shelf(Env& env) : env_(env), counters_(env), windows_(env) {}
+  explicit Shelf(Env& env, MemoryAccount& account = MemoryAccount::of_process());
 
   // The first time, it reads what the disk has.
   std::shared_ptr<TableSums> open(Name name);
@@ -40,12 +40,15 @@ class Shelf {
  private:
   std::shared_ptr<TableSums> find_or_add(Name name);
   bool lags(std::uint64_t earlier, std::uint64_t later) const;
+  // Of all tables' Cuts. It forgets those that take it past `most_bytes`.
+  std::uint64_t counts_bytes(std::uint64_t most_bytes);
 
   Env& env_;
   Counters counters_;
   KeptWindows windows_;
   mutable std::mutex mutex_;
   std::map<Name, std::shared_ptr<TableSums>> tables_;
+  MemoryAccount::Cache counts_;
 };
 
 }  // namespace th::sums

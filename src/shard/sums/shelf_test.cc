@@ -89,5 +89,22 @@ TEST_F(ShelfPurge, RefusesAWindowThatAnOrderHeldMeanwhile) {
   EXPECT_EQ(added_bytes(earlier), 0U);
 }
 
+TEST(Shelf, TheCountsOfCutsGiveWayToOtherMemory) {
+  Host host(1);
+  MemoryAccount account;
+  account.set_bound(8_MiB, [] {});
+  Shelf shelf(host.env(), account);
+  std::vector<std::shared_ptr<TableSums>> tables;
+  for (PartitionId partition; partition.value < 200; partition = partition.next()) {
+    Cuts& cuts = tables.emplace_back(shelf.open({partition, kTable}))->cuts();
+    for (std::uint64_t block = 0; block < 6000; ++block) cuts.note({block}, 1, 100);
+  }
+  account.review([] { return 0; });
+  std::uint64_t total = 0;
+  for (const auto& table : tables) total += table->cuts().counts_bytes();
+  EXPECT_LT(total, 6_MiB);
+  EXPECT_GT(total, 0U);
+}
+
 }  // namespace
 }  // namespace th::sums

@@ -1,7 +1,10 @@
 #include "shard/sums/sum_runner.h"
 
+#include <future>
+
 #include "base/codec.h"
 #include "rows/block/retired.h"
+#include "sandbox/meter.h"
 #include "shard/host/test_host.h"
 #include "shard/sums/top_audit.h"
 
@@ -57,6 +60,7 @@ class SummingHost : public Host {
   void allow_running_tallies() { may_run_on_ = true; }
   void keep_windows() { keeps_windows_ = true; }
   void date_orders(std::optional<Instant> arrived) { arrived_ = arrived; }
+  std::span<const Family> families() const { return families_; }
   void unlist_all() { families_.clear(); }
 
   // Returns how many steps it took. It stops short of slow functions.
@@ -824,6 +828,47 @@ TEST(SumRunner, ALargeCrownRestsUnlessAPurgeWaits) {
     host.keep(INT_MAX, /*is_led=*/true, purges);
     EXPECT_NE(crowns(), before);
   }
+}
+
+TEST(SumRunner, AMergeDoesNotWaitForAStepAndItsBlockHasSumsAtOnce) {
+  SummingHost host(1, 256);
+  host.load(1000, 0);
+  const Job job = job_for("/totals", "");
+  host.list(job);
+  host.keep();
+  host.load(1500, 0);
+  const auto earlier = host.versions()[0];
+  host.load(3000, 0);
+  const auto later = host.versions()[0];
+  const rows::Layout& layout = *later->find(kTable)->layout;
+  const auto sums = host.shelf().open({PartitionId(0), kTable});
+  const auto newest_first = layout.segments | std::views::reverse;
+  const std::array blocks{std::ranges::find_if(newest_first, [](auto& it) { return it.rows > 128; })->block};
+  const auto series = [&]() -> const Series* {
+    const Node* const node = sums->index()->find(Index::Level::block, blocks[0]->summary().sum);
+    return node != nullptr ? node->series.data() : nullptr;
+  };
+  std::future<Result<>> merge;
+  static Task during_a_step;
+  during_a_step = [&] {
+    merge = std::async(std::launch::async, [&] { return sums->make_ahead(*layout.shape, blocks, host.families()); });
+    EXPECT_EQ(merge.wait_for(1min), std::future_status::ready);
+  };
+  guest_meter = [](std::string_view /*input*/, bool /*reads_rows*/) {
+    guest_meter = nullptr;
+    std::exchange(during_a_step, nullptr)();
+  };
+  const auto step = [&] { return sums->advance(*earlier->find(kTable), {host.families()}).value(); };
+  while (!merge.valid()) ASSERT_FALSE(step().is_done);
+  ASSERT_TRUE(merge.get());
+  ASSERT_NE(series(), nullptr);
+  EXPECT_FALSE(series()->file->is_on_disk());
+  host.expect_same(job);
+  while (!step().is_done) continue;
+  ASSERT_NE(series(), nullptr);
+  EXPECT_TRUE(series()->file->is_on_disk());
+  host.keep();
+  EXPECT_TRUE(host.expect_same(job));
 }
 
 TEST(SumRunner, ALongWindowReadsOnlyItsEdges) {

@@ -30,6 +30,7 @@ constexpr std::size_t kMostCachedFiles = 64;
 // The refined blocks take at most the disk of so many filters that are not coarse.
 constexpr std::size_t kRefinedForEachBlock = 16;
 constexpr Duration kBetweenSmallBlocks = 500ms;
+constexpr std::size_t kMostEarly = 8;
 
 // The scrub rewrites a block or two a second, and the crown and the index of a large table have tens of megabytes.
 Duration rest_after_writing(std::size_t size_bytes) { return 1s * static_cast<int>(size_bytes / 256_KiB); }
@@ -62,6 +63,24 @@ std::vector<Recipe> batch_for(const Index& index, const Agenda::Entry& entry, st
   return lacked;
 }
 
+std::vector<std::uint64_t> ids_of(std::span<const Recipe> recipes) {
+  const auto ids = recipes | std::views::transform(&Recipe::id);
+  return {ids.begin(), ids.end()};
+}
+
+// The entry's node in the index, with these families replaced by what was made.
+Node renewed(const Index& index, const Agenda::Entry& entry, std::span<const std::uint64_t> families, const Made& made,
+             const std::shared_ptr<const SumsFile>& file) {
+  Node node{entry.name, entry.members};
+  if (const Node* const old = index.find(entry.level, entry.name)) {
+    std::ranges::copy_if(old->series, std::back_inserter(node.series),
+                         [&](const Series& series) { return !std::ranges::binary_search(families, series.family); });
+  }
+  for (const auto& [family, place] : made.places)
+    node.series.push_back(place ? Series{family, file, *place} : Series{family});
+  return node;
+}
+
 }  // namespace
 
 Counters::Counters(Env& env)
@@ -78,10 +97,12 @@ std::shared_ptr<const Index> TableSums::index() const {
 
 // The old index and cover are freed outside the lock.
 void TableSums::publish(Index index) {
-  auto shared = std::make_shared<const Index>(std::move(index));
+  auto next = std::make_shared<Index>(std::move(index));
+  std::shared_ptr<const Index> last;
   std::vector<std::shared_ptr<const Cover>> outdated;
   const std::lock_guard lock(mutex_);
-  index_.swap(shared);
+  for (const Early& early : early_) next->put(Level::block, early.node);
+  last = std::exchange(index_, std::move(next));
   covers_.swap(outdated);
 }
 
@@ -149,6 +170,7 @@ void TableSums::load_once() {
 Result<> TableSums::discard() {
   const std::lock_guard lock(making_);
   is_discarded_ = true;
+  TH_TRY(keep_early());
   publish({});
   cached_.clear();
   passing_.clear();
@@ -181,6 +203,7 @@ Result<TableSums::Progress> TableSums::advance(const rows::TableVersion& version
   const std::lock_guard lock(making_);
   if (is_discarded_) return Progress{.is_done = true};
   if (!is_listed_) TH_TRY(list_files());
+  TH_TRY(keep_early());
   const std::vector<Recipe> recipes = recipes_for(wish);
   Columns columns;
   for (const Recipe& recipe : recipes) add_columns(recipe.job().inputs[0], columns);
@@ -386,17 +409,16 @@ Result<> TableSums::make(const Agenda::Entry& entry, std::span<const Recipe> rec
                          : make_above(env_.limits, above, recipes, layout.segments[0].block->cache().open_files()));
   if (entry.level == Level::stretch) passing_.forget(made);
   if (entry.level == Level::crown) crown_rests_until_ = env_.loop.now() + rest_after_writing(made.bytes.size());
-  return keep(entry, recipes, std::move(made), began, is_led);
+  return keep(entry, ids_of(recipes), std::move(made), env_.loop.now() - began, is_led);
 }
 
 Result<> TableSums::make_ahead(const rows::Shape& shape, std::span<const std::shared_ptr<const rows::Block>> blocks,
                                std::span<const Family> families) {
   for (const std::shared_ptr<const rows::Block>& block : blocks) {
     const bool is_full = block->summary().rows > env_.limits.block_rows / 2;
-    std::unique_lock lock(making_, std::defer_lock);
-    if (is_full) lock.lock();
+    std::unique_lock lock(making_, std::try_to_lock);
     // A smaller one is soon merged again, and during a load at once. Until then it is part of most windows.
-    if (!is_full && !(Agenda::is_summed(*block, env_.limits.block_rows) && lock.try_lock() && was_led_ &&
+    if (!is_full && !(Agenda::is_summed(*block, env_.limits.block_rows) && lock && was_led_ &&
                       env_.loop.now() >= std::exchange(merged_at_, env_.loop.now()) + kBetweenSmallBlocks))
       continue;
     std::vector<Recipe> recipes = recipes_for({families});
@@ -407,10 +429,40 @@ Result<> TableSums::make_ahead(const rows::Shape& shape, std::span<const std::sh
     if (recipes.empty()) continue;
     TH_PROBE("sums.made_ahead");
     const Instant began = env_.loop.now();
-    coming_[entry.name] = block;
-    TH_TRY(keep(entry, recipes, TH_TRY(make_block(env_.limits, *block, shape, recipes)), began, was_led_));
+    Early early{entry, block, ids_of(recipes), TH_TRY(make_block(env_.limits, *block, shape, recipes))};
+    early.took = env_.loop.now() - began;
+    if (!lock && !lock.try_lock() && hand_in(early)) continue;
+    if (!lock) lock.lock();
+    TH_TRY(keep_ahead(std::move(early)));
   }
   return {};
+}
+
+bool TableSums::hand_in(Early& early) {
+  const auto file = std::make_shared<const SumsFile>(early.made.bytes);
+  const std::lock_guard lock(mutex_);
+  if (early_.size() == kMostEarly) return false;
+  early.node = renewed(*index_, early.entry, early.families, early.made, file);
+  auto next = std::make_shared<Index>(*index_);
+  next->put(Level::block, early.node);
+  index_ = std::move(next);
+  covers_.clear();
+  early_.push_back(std::move(early));
+  return true;
+}
+
+Result<> TableSums::keep_early() {
+  std::unique_lock lock(mutex_);
+  std::vector<Early> all = std::exchange(early_, {});
+  lock.unlock();
+  for (Early& early : all) TH_TRY(keep_ahead(std::move(early)));
+  return {};
+}
+
+Result<> TableSums::keep_ahead(Early early) {
+  if (is_discarded_) return {};
+  coming_[early.entry.name] = early.block;
+  return keep(early.entry, early.families, std::move(early.made), early.took, was_led_);
 }
 
 void TableSums::forget_coming(const rows::Layout& layout, bool all) {
@@ -421,7 +473,7 @@ void TableSums::forget_coming(const rows::Layout& layout, bool all) {
   if (std::erase_if(coming_, is_over) > 0) start_over();
 }
 
-Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const Recipe> recipes, Made made, Instant began,
+Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const std::uint64_t> families, Made made, Duration took,
                          bool is_led) {
   for (const Digest& function : made.slow) {
     TH_PROBE("sums.function_proved_slow");
@@ -429,19 +481,11 @@ Result<> TableSums::keep(const Agenda::Entry& entry, std::span<const Recipe> rec
   }
   Index next = *index();
   const std::shared_ptr<const SumsFile> file = TH_TRY(store(std::move(made.bytes), entry, is_led));
-  Node node{entry.name, entry.members};
-  if (const Node* const old = next.find(entry.level, entry.name)) {
-    std::ranges::copy_if(old->series, std::back_inserter(node.series), [&](const Series& series) {
-      return !std::ranges::binary_search(recipes, series.family, {}, &Recipe::id);
-    });
-  }
-  for (const auto& [family, place] : made.places)
-    node.series.push_back(place ? Series{family, file, *place} : Series{family});
-  next.put(entry.level, std::move(node));
+  next.put(entry.level, renewed(next, entry, families, made, file));
   if (!entry.is_apart) next.large.insert(made.large.begin(), made.large.end());
   publish(std::move(next));
   if (entry.block != nullptr) counters_.blocks_made.Increment();
-  counters_.making_s.Increment(std::chrono::duration<double>(env_.loop.now() - began).count());
+  counters_.making_s.Increment(std::chrono::duration<double>(took).count());
   return {};
 }
 

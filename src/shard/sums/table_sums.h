@@ -75,7 +75,8 @@ class TableSums {
   Result<Progress> advance(const rows::TableVersion& version, const Wish& wish);
 
   // Makes the series of blocks that a merge is about to put into a version, for those of the families that are
-  // complete. They stay until a version has had the block, or the block is gone. It blocks, and runs guests.
+  // complete. They stay until a version has had the block, or the block is gone. It runs guests, and does not wait for
+  // a step, whose thread may get hardly any time.
   Result<> make_ahead(const rows::Shape& shape, std::span<const std::shared_ptr<const rows::Block>> blocks,
                       std::span<const Family> families);
 
@@ -88,9 +89,19 @@ class TableSums {
   std::uint64_t size_bytes() const { return size_bytes_; }
 
  private:
-  void forget_covers(const rows::Layout& latest);
   friend class Shelf;
 
+  // Was made ahead during a step. It is served from memory until the next one stores it.
+  struct Early {
+    Agenda::Entry entry;
+    std::weak_ptr<const rows::Block> block;
+    std::vector<std::uint64_t> families;
+    Made made;
+    Duration took;
+    Node node;
+  };
+
+  void forget_covers(const rows::Layout& latest);
   void load_once();
   Result<> list_files();
   Result<> discard();
@@ -111,7 +122,13 @@ class TableSums {
   // Of all levels if none is given.
   void forget_pages(std::optional<Index::Level> below);
   Result<std::shared_ptr<const SumsFile>> store(Bytes bytes, const Agenda::Entry& entry, bool is_led);
-  Result<> keep(const Agenda::Entry& entry, std::span<const Recipe> recipes, Made made, Instant began, bool is_led);
+  // The families are ascending.
+  Result<> keep(const Agenda::Entry& entry, std::span<const std::uint64_t> families, Made made, Duration took,
+                bool is_led);
+  // False if too many wait already.
+  bool hand_in(Early& early);
+  Result<> keep_early();
+  Result<> keep_ahead(Early early);
   void forget_coming(const rows::Layout& layout, bool all);
   Result<> save();
   void publish(Index index);
@@ -155,6 +172,7 @@ class TableSums {
   std::shared_ptr<const Index> index_ = std::make_shared<const Index>();
   // Of that index, with the latest last. Calls that wait in a queue were fenced at many versions.
   std::vector<std::shared_ptr<const Cover>> covers_;
+  std::vector<Early> early_;  // Every index gets their nodes.
 };
 
 }  // namespace th::sums
