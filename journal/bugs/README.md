@@ -69,7 +69,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
-- [A follower that stopped for good left a transaction in some partitions only](stopped-follower-leaves-a-cut-batch.md)
 - [A new row with a once deleted key was left out after `TRUNCATE`](truncated-source-lacks-a-deleted-key.md)
 
 ## Limits
@@ -300,6 +299,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [An empty measure or a null key turned the next round's filter off](empty-measure-turns-filter-off.md)
 - [A module whose memory starts empty aborted every host](empty-memory-aborts-hosts.md)
 - [`--null=` swallows the next file, and `--admin=` makes an admin](empty-option-swallows-next-word.md)
+- [The drop of an empty partition stopped a follower of PostgreSQL](empty-partition-stops-a-follower.md)
 - [A grown file that conflicts only in an empty text still takes the claim](empty-text-lets-a-refused-file-take-the-claim.md)
 - [A list of strings from an ordinary HTTP client matched nothing](encoded-commas-in-a-list.md)
 - [After its end, a topic that 0.7.0 began doubles its rows](end-doubles-an-old-feeds-rows.md)
@@ -308,6 +308,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`--end` said that the rows stay, and a first copy then replaced them](end-leaves-a-first-copy.md)
 - [`--end` left the slot once either table had been dropped](end-leaves-the-slot.md)
 - [A fine end of a day gets a 400 for a comparison that changes no answer](end-of-day-is-refused-for-a-harmless-comparison.md)
+- [`--end` waited in silence and without bound for PostgreSQL](end-waits-in-silence.md)
 - [A named database that was ended and followed under another name kept its deleted rows](ended-named-source-keeps-deleted-rows.md)
 - [A follower cannot get an entry that was logged under a higher `message_bytes`](entry-exceeds-lowered-message-limit.md)
 - [Debezium's times ignore `--timezone` in envelopes without a schema](epoch-ignores-the-zone.md)
@@ -570,6 +571,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Damage to a block that the last base shares brought no new base](lost-block-is-called-restorable.md)
 - [After a rescue, a file with keys counts as already there though its replaced values were lost](lost-correction-is-already-there.md)
 - [The repair after a rescue stops if a disk that was declared lost boots once](lost-disk-boots-and-stops-the-repair.md)
+- [A new schema without the folders' column sent every file again](lost-folder-column-resends-files.md)
 - [The loss of an earlier version's module goes unnoticed after a restart](lost-module-of-an-earlier-time-goes-unnoticed.md)
 - [Statements that waited for a lost partition stopped their principal's other statements](lost-partition-holds-up-statements.md)
 - [`declare-lost` never ended if a seed was spelled otherwise than its node advertised itself](lost-seed-under-another-name-blocks-doubt.md)
@@ -785,6 +787,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A recursion that carried a quotient was refused](recursion-of-a-quotient-is-refused.md)
 - [Commands take a redirect for success](redirect-counts-as-success.md)
 - [References into a tally or a Map, and views of their keys, dangled](references-into-tallies-dangle.md)
+- [After a refill, an unfinished load doubled its rows or brought erased ones back](refill-after-an-unfinished-load.md)
 - [After a refill, a reordered pipe doubled its rows](refill-forgets-first-rows-of-pipes.md)
 - [Rows that an update moved to another Delta partition are doubled when that is filled again](refill-in-another-partition.md)
 - [The recipe for a new schema lost writes, and doubled loaded files](refill-loses-writes.md)
@@ -834,6 +837,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A repeated rollback could make a version without code live](repeated-rollback-installs-nothing.md)
 - [A repeated `archive start` began a new archive under a lost mount](repeated-start-labels-an-empty-mount-point.md)
 - [Replaced versions stopped a rollback with a final refusal](replaced-versions-stop-a-rollback.md)
+- [A connector's replay lost a row of a mirror, or brought an erased one back](replay-loses-a-row.md)
 - [After a rescue had lost a source's record, a compacted topic left a deleted row in place](rescue-and-a-compacted-topic.md)
 - [A rescue said that tokens had ended when none had](rescue-claims-that-tokens-ended.md)
 - [The rescue from a lost majority deletes the copy that it is given, and one whole disk cannot serve](rescue-deletes-its-copy.md)
@@ -1035,7 +1039,9 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`SIGTERM` took a minute while a long call ran](stop-outlasts-its-limit.md)
 - [`DELETE /v1/archive` stopped an archive that lacked confirmed writes](stop-over-http-does-not-wait.md)
 - [The message of a stopped function could skip its caller](stop-skips-a-caller.md)
+- [A follower that stopped within a large transaction left calls at 503](stop-within-a-large-transaction.md)
 - [A follower that stops in its copy blocks a change of the number of partitions](stopped-copy-blocks-repartitioning.md)
+- [A follower that stopped for good left a transaction in some partitions only](stopped-follower-leaves-a-cut-batch.md)
 - [A cluster that is stopped and started five times by its operator counts as a crash loop](stops-on-request-count-as-a-crash-loop.md)
 - [A gateway in a storm of retries had no slack left](storms-leave-gateways-no-slack.md)
 - [Without a token, declared bodies, half handshakes and silent connections stopped a node](strangers-use-up-room-and-descriptors.md)
@@ -1047,6 +1053,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A suspended machine trusted revoked tokens after it woke](suspended-machine-keeps-its-lease.md)
 - [A follower misjudges where a column stands in the log](swapped-names-after-a-dropped-column.md)
 - [A table adopted another table's key file, so reads and deletes by key hit the wrong rows](table-adopts-anothers-key-file.md)
+- [A table that is hashed by a domain column stopped its follower](table-hashed-by-a-domain-stops-a-follower.md)
 - [A table that was made and altered while a backup took its holds was saved with a later definition than its rows](table-made-while-a-backup-starts.md)
 - [An insert into a table that was replaced in a backup's first moment goes into its successor when it is sent again](table-replaced-in-a-backups-first-moment.md)
 - [A move that is taken back gives one zone two of a partition's three voters](take-back-puts-two-voters-in-one-zone.md)

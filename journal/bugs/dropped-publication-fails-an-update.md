@@ -12,6 +12,6 @@
 
 **Test:** `test_a_dropped_publication_makes_no_update_fail` in `tests/follow/test_postgres_server.py`, which stops an update between the two steps.
 
-**Cost:** While DDL or a vacuum locks the table, or a long write runs in its database, the stream begins up to 10 s later, and the old publication stays until the next start or copy. `--end`, a failed copy and a copy without room for a second slot wait without a limit, after they have dropped the slot.
+**Cost:** While DDL or a vacuum locks the table, or a long write runs in its database, the stream begins up to 10 s later, and the old publication stays until the next start or copy. `--end`, a failed copy and a copy without room for a second slot [at first waited without a limit](end-waits-in-silence.md).
 
 **What failed:** The first guess was a deadlock, but the write failed within 0.3 s of a swap, before PostgreSQL looks for one. To lock writers out for the drop was rejected unbuilt, as all would queue behind a long one.

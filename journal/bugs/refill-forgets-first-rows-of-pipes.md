@@ -8,10 +8,10 @@
 
 **Cause:** A new schema drops a record's hashes until its file is read again, and a pipe never is.
 
-**Fix:** The refill finds each pipe's first row in the export by its digest, and hashes it anew.
+**Fix:** The refill finds the first row that is left of each pipe in the export, by inverting the digests, and hashes it anew.
 
 **Test:** `test_a_pipe_in_another_order_is_still_refused`.
 
 **Cost:** Such a refill reads its files once more.
 
-**What is left:** A pipe whose first row was deleted, or whose export fits the new schema only with options, gets no new hash.
+**What is left:** A pipe whose rows were all deleted, or whose export fits the new schema only with options, gets no new hash.

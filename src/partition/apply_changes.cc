@@ -22,6 +22,7 @@ struct Note {
   std::vector<FeedPosition> applied;  // By lane.
   // The latest patches that found no row. A follower may die before it has saved that, so a repeat reports them again.
   Since<2, std::vector<ChangePlace>> unmatched;
+  Since<4, BatchMark> last_batch;
 };
 
 WriteId id_of(TableId table, std::uint64_t feed) { return id_of_note("feed", table, feed); }
@@ -238,7 +239,8 @@ class Applier {
 // The batches of a follower may come late or twice, and its successor may cut them elsewhere. So only a new change
 // begins the refusal of reads, and only a batch that reaches as far as all applied changes ends it.
 void mark_transaction(Contents::UserTable& table, const ApplyChanges& command, const Note& note, bool has_applied) {
-  if (*command.ends_in_transaction && has_applied) table.emptied.set(2, &Emptied::copying_feed, command.ticket.id);
+  if ((*command.ends_in_transaction && has_applied) || *command.cut_step == CutStep::hide)
+    table.emptied.set(2, &Emptied::copying_feed, command.ticket.id);
   const std::optional<FeedPosition>& whole = *command.whole_through;
   if (whole && table.emptied->copying_feed == command.ticket.id && (note.applied.empty() || note.applied[0] <= *whole))
     table.emptied.set(2, &Emptied::copying_feed, 0);
@@ -305,6 +307,11 @@ Result<Result<ChangesOutcome>> apply_changes(Contents& contents, rows::Table& ta
   }
   Outcome outcome = TH_TRY(std::move(applier).finish());
   mark_transaction(contents.tables.at(command.table), command, note, has_applied);
+  note.last_batch.set(4, std::max(*note.last_batch, *command.share_of));
+  if (*command.cut_step == CutStep::ask) {
+    outcome->last_batch.set(4, {*note.last_batch, 1});
+    outcome->applied.set(4, note.applied);
+  }
   if (command.is_past_first_level() && !command.leaves_only)
     note.unmatched.set(2, recall_unmatched(note, command, outcome->unmatched));
   TH_TRY(

@@ -46,6 +46,35 @@ enum class TransactionStep : std::uint8_t {
   ends,     // It ends at a commit, unlike the batch before. It may be empty, and goes to every partition.
 };
 
+// A follower that stops for good must leave no batch that only some of its partitions have. Both steps go to every
+// partition, and have no batch.
+enum class CutStep : std::uint8_t {
+  none,
+  ask,   // For the last two fields of ChangesOutcome.
+  hide,  // Reads are refused as after TransactionStep::goes_on.
+};
+
+// A batch of a feed with one lane. Each partition keeps the greatest that it has had a share of.
+struct BatchMark {
+  FeedPosition end;
+  FeedPosition begin;  // A successor may cut its batches elsewhere.
+  std::uint32_t shares = 0;
+
+  auto operator<=>(const BatchMark&) const = default;
+};
+
+struct LastBatch {
+  BatchMark mark;
+  std::uint32_t stored_shares = 0;
+
+  void add(const LastBatch& other) {
+    if (other.mark == mark) stored_shares += other.stored_shares;
+    if (other.mark > mark) *this = other;
+  }
+  bool is_cut_after(FeedPosition saved) const { return mark.end > saved && stored_shares < mark.shares; }
+  bool operator==(const LastBatch&) const = default;
+};
+
 // Only in the entries of release 0.8.0. A follower that was about to empty a table had every partition watch for the
 // rows of other sources.
 enum class WatchStep : std::uint8_t {
@@ -78,6 +107,8 @@ struct ChangesOutcome {
   WriteOutcome counts;
   std::vector<RowChange> unmatched;       // The patches that found no row, and so stored none.
   Since<3, std::vector<RowChange>> tied;  // Some of those that WriteOutcome::ties counts.
+  Since<4, LastBatch> last_batch;
+  Since<4, std::vector<FeedPosition>> applied;  // By lane, the greatest of any partition.
 
   void name_tie(const RowChange& change) {
     if (tied->size() == kConflictsListed) return;

@@ -138,6 +138,8 @@ struct ApplyChanges {
   Since<3, std::optional<FeedPosition>> whole_through;
   Since<4, ErasedRows> erased;
   Since<4, std::uint64_t> unconfirmed_version;  // As in WriteRows.
+  Since<4, BatchMark> share_of;
+  Since<4, CutStep> cut_step;
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }
@@ -192,6 +194,7 @@ struct DrawTurn {
 // Changes nothing. Its outcome is an encoded Result<bool>: whether a DeleteRows that marks the table has deleted a row.
 struct AskErased {
   TableId table;
+  Since<4, TableId> first_generation;  // If set, it asks instead about those `of_mirror`, in any generation.
 };
 
 // Says how far the records of some sources have come. See TakenRows.

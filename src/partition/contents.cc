@@ -167,6 +167,7 @@ Result<Outcome> change(Contents& contents, Contents::UserTable& user, const Dele
     outcome.deleted = TH_TRY(table.erase(erase.partition_keys, *batch));
   }
   if (*erase.marks_table && outcome.deleted > 0) TH_TRY(contents.deleted.mark(erase.table));
+  if (*erase.of_mirror && outcome.deleted > 0) TH_TRY(contents.deleted.mark(*erase.first_generation));
   return Outcome(std::move(outcome));
 }
 
@@ -312,7 +313,8 @@ Result<Bytes> ask_traces(Contents& contents, const AskTraces& ask) {
 
 Result<Bytes> ask_erased(Contents& contents, const AskErased& ask) {
   if (!contents.tables.contains(ask.table)) return no_table_for_rows(contents, ask.table);
-  return encode(Result<bool>(TH_TRY(contents.deleted.is_marked(ask.table))));
+  return encode(
+      Result<bool>(TH_TRY(contents.deleted.is_marked(*ask.first_generation ? *ask.first_generation : ask.table))));
 }
 
 Result<Bytes> give_turn(Contents& contents, const DrawTurn& draw, LogIndex index) {

@@ -12,6 +12,7 @@ from exports import table_rows
 from feeds import NUMBERED
 from fees import drop
 from harness import TALLYHOST, Cluster
+from relay import relay
 from servers import catches_up, following
 from small_tables import create, refusal
 from test_kafka_history import broker
@@ -122,17 +123,69 @@ def test_a_new_key_sends_no_file_with_folder_values_again(cluster: Cluster, tmp_
     assert keys(cluster, table) == [1, 3]
 
 
-def test_a_pipe_in_another_order_is_still_refused(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("first_is_erased", [False, True])
+def test_a_pipe_in_another_order_is_still_refused(cluster: Cluster, tmp_path: Path, first_is_erased: bool) -> None:
     def pipe(rows: str) -> str:
         command = [str(TALLYHOST), "load", table, "-", "--dir", str(cluster.dir)]
         return subprocess.run(command, input="k,price\n" + rows, text=True, capture_output=True, check=False).stderr
 
     table = create(cluster, prices(keyed=False))
     pipe("1,1.50\n2,2.50\n")
+    if first_is_erased:
+        erase(cluster, table, 1)
     export_and_refill(cluster, table, tmp_path / "rows", prices("decimal(7,3)", keyed=False))
-    assert "has the first row of" in pipe("2,2.50\n1,1.50\n")
+    assert ("begins like" if first_is_erased else "has the first row of") in pipe("2,2.50\n1,1.50\n")
     pipe("3,3.50\n")
-    assert keys(cluster, table) == [1, 2, 3]
+    assert keys(cluster, table) == ([2, 3] if first_is_erased else [1, 2, 3])
+
+
+def test_no_file_is_sent_again_for_the_lost_column_of_its_folder(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, {**prices(), "columns": [*prices()["columns"], {"name": "day", "type": "int64"}]})
+    (tmp_path / "in" / "day=3").mkdir(parents=True)
+    write(tmp_path / "in" / "day=3" / "till.csv", TILL)
+    cluster.cli("load", table, tmp_path / "in", "--folders=columns", "--unknown-columns=ignore")
+    erase(cluster, table, 2)
+    cluster.cli("export", table, tmp_path / "rows")
+    assert refill(cluster, table, tmp_path / "rows", prices(), "--unknown-columns=ignore").returncode == 0
+    cluster.cli("load", table, tmp_path / "in", "--folders=columns", "--unknown-columns=ignore")
+    assert keys(cluster, table) == [1, 3]
+
+
+def test_a_load_that_has_stopped_refuses_it(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, prices())
+    till = write(tmp_path / "till.csv", TILL + "3,9.99\n")
+    refusal(cluster, table, till)
+    stored = keys(cluster, table)
+    cluster.cli("export", table, tmp_path / "rows")
+    assert "only in part" in refill(cluster, table, tmp_path / "rows", prices(keyed=False)).stderr
+    assert keys(cluster, table) == stored
+    cluster.cli("load", table, till, "--on-conflict=skip")
+    export_and_refill(cluster, table, tmp_path / "more", prices(keyed=False))
+    for flags in [], ["--resend"]:
+        assert "may never have been stored" in refusal(cluster, table, till, *flags)
+    cluster.cli("load", table, write(till, TILL + "3,9.99\n4,4.50\n"), "--on-conflict=skip")
+    assert keys(cluster, table) == [1, 2, 3, 4]
+
+
+def test_a_batch_beyond_the_position_of_a_topic_refuses_it(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:
+    table = create(cluster, NUMBERED)
+    url = broker.create(table)
+    for number in 1, 2:
+        broker.topics[table][0].add({"id": number, "account": number, "step": 1})
+    with (
+        relay(cluster, lambda *_: not keys(cluster, table)) as place,
+        following(cluster, table, url, "--url", place, "--token", cluster.token) as follower,
+    ):
+        assert "cut short" in follower.failure()
+    erase(cluster, table, 1)
+    cluster.cli("export", table, tmp_path / "rows")
+    assert "amid a batch" in refill(cluster, table, tmp_path / "rows", NUMBERED).stderr
+    for folder in "more", "last":
+        with following(cluster, table, url) as follower:
+            assert catches_up(cluster, table, follower), follower.said()
+            follower.stop()
+        export_and_refill(cluster, table, tmp_path / folder, NUMBERED)
+    assert keys(cluster, table) == [2]
 
 
 def test_a_topic_goes_on(cluster: Cluster, broker: Broker, tmp_path: Path) -> None:

@@ -10,9 +10,9 @@ from deltalake import DeltaTable, write_deltalake
 from exports import table_rows
 from fees import alter
 from harness import Cluster
-from pairs import NOTED, Pair
+from pairs import NOTED, PARTITIONED, Pair, migrated_unwatched
 from pairs import server as server
-from servers import Follower, Postgres, catches_up
+from servers import Follower, Postgres, catches_up, following
 from small_tables import create, create_with, refusal
 from tills import erase, schema, today
 
@@ -87,15 +87,82 @@ def test_a_row_that_is_inserted_after_a_truncation_comes(
         assert after(pair, follower, "vacuum full $") == [1, 2, 3]
 
 
-@pytest.mark.xfail(strict=True, reason="a copy of a Delta table does not know which rows its commits have changed")
-def test_a_delta_row_with_other_values_comes(cluster: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("versions", [{}, {"version_by": "step"}], ids=["plain", "versions"])
+@pytest.mark.parametrize(
+    ("backlog", "kept"),
+    [
+        ("update $ set note = 'new' where id = 2; vacuum full $", [1, 2]),
+        ("delete from $ where id = 3; insert into $ values (3, 3, 1); alter table $ alter id type int8", [1, 3]),
+        ("alter table $ alter step set default 1; update $ set id = 5 where id = 1; vacuum full $", [5]),
+    ],
+    ids=["update", "new row", "other row"],
+)
+def test_a_change_that_a_copy_overtakes_lets_its_row_in(
+    cluster: Cluster, server: Postgres, versions: dict[str, Any], backlog: str, kept: list[int]
+) -> None:
+    pair = Pair(cluster, server, {**NOTED, **versions})
+    with pair.follow() as follower:
+        follower.await_following()
+        assert after(pair, follower, "insert into $ select n, n, 5 from generate_series(1, 3) n") == [1, 2, 3]
+    erase(cluster, pair.name, 2)
+    erase(cluster, pair.name, 3)
+    pair.run(backlog)
+    with pair.follow() as follower:
+        assert after(pair, follower, "") == kept
+        assert after(pair, follower, "vacuum full $") == kept
+
+
+def names(cluster: Cluster, table: str) -> list[str]:
+    return [row[2] for row in sorted(table_rows(cluster, table))]
+
+
+def write_people(root: Path, *people: str) -> None:
+    numbers = list(range(1, len(people) + 1))
+    write_deltalake(root, pa.table({"k": numbers, "id": numbers, "v": people}), mode="overwrite")
+
+
+@pytest.mark.parametrize("is_erased_there", [False, True])
+def test_a_delta_row_with_other_values_stops_the_mirror(
+    cluster: Cluster, tmp_path: Path, is_erased_there: bool
+) -> None:
     table = create_with(cluster, v="string")
-    write_deltalake(tmp_path, pa.table({"k": [1, 2], "id": [1, 2], "v": ["Ann", "Bob"]}))
+    write_people(tmp_path, "Ann", "Bob", "Eve")
     cluster.cli("load", table, tmp_path)
     erase(cluster, table, 2)
-    write_deltalake(tmp_path, pa.table({"k": [1, 2], "id": [1, 2], "v": ["Cy", "Di"]}), mode="overwrite")
+    write_people(tmp_path, "Cy", "Di", "Flo")
+    assert "the key of its row 2 was deleted here, and the Delta table has" in refusal(cluster, table, tmp_path)
+    with following(cluster, table, tmp_path) as follower:
+        assert "--copy-again" in follower.failure()
+    assert names(cluster, table) == ["Ann", "Eve"]
+    if is_erased_there:
+        DeltaTable(tmp_path).delete("k = 2")
+    cluster.cli("load", table, tmp_path, *([] if is_erased_there else ["--copy-again"]))
+    assert names(cluster, table) == (["Cy", "Flo"] if is_erased_there else ["Cy", "Di", "Flo"])
+
+
+def test_changes_of_its_neighbours_leave_it_out(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster, v="string")
+    write_people(tmp_path, "Ann", "Bob")
     cluster.cli("load", table, tmp_path)
-    assert ids(cluster, table) == [1, 2]
+    erase(cluster, table, 2)
+    write_deltalake(tmp_path, pa.table({"k": [3], "id": [3], "v": ["Eve"]}), mode="append")
+    DeltaTable(tmp_path).optimize.compact()
+    cluster.cli("load", table, tmp_path)
+    DeltaTable(tmp_path).vacuum(retention_hours=0, enforce_retention_duration=False, dry_run=False)
+    write_people(tmp_path, 'C"y', "Bob", "Di", "Flo")
+    DeltaTable(tmp_path).create_checkpoint()
+    cluster.cli("load", table, tmp_path)
+    assert names(cluster, table) == ['C"y', "Di", "Flo"]
+
+
+def test_a_vacuum_hides_no_change_of_a_deleted_row(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster, v="string")
+    write_people(tmp_path, "Ann", "Bob")
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 2)
+    write_people(tmp_path, "Ann", "Di")
+    DeltaTable(tmp_path).vacuum(retention_hours=0, enforce_retention_duration=False, dry_run=False)
+    assert "may have changed it since version 0" in refusal(cluster, table, tmp_path)
 
 
 @pytest.mark.parametrize(
@@ -157,3 +224,13 @@ def test_without_a_key_but_with_a_retention_it_stays_out(cluster: Cluster, tmp_p
     DeltaTable(tmp_path).delete("k = 4")
     cluster.cli("load", table, tmp_path)
     assert ids(cluster, table) == [1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a kept hash of the erased values could tell")
+def test_a_change_that_no_log_has_lets_its_row_in(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PARTITIONED, "")
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 1, "id": 6}]).ok()
+    pair.run("""alter table $ detach partition $_new; update $_new set step = 2;
+        alter table $ attach partition $_new for values from (5) to (50)""")
+    with pair.follow() as follower:
+        assert not catches_up(cluster, pair.name, follower) or ids(cluster, pair.name) == [1, 6]

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from broker import Broker
 from conftest import StartCluster
 from feeds import MOVING, as_object, stored
@@ -126,3 +127,18 @@ def test_the_word_for_one_topic_opens_the_table_to_no_other(start_cluster: Start
         follower.await_following()
     for url in (second, new):
         assert "declared lost" in cluster.cli("follow", table, url, check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a follower leaves bad rows out")
+def test_a_file_with_a_rejected_row_can_be_adopted(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=3, partitions=1)
+    table = create(cluster, MOVING)
+    (folder := tmp_path / "in").mkdir()
+    (folder / "till.csv").write_text("id,account,step\n1,1,1\n2,2,many\n")
+    with following(cluster, table, folder, "--rejects", tmp_path / "rejects") as follower:
+        follower.until(lambda: stored(cluster, table))
+        follower.stop()
+    cluster.cli("table", "purge", table)  # It waits for every replica.
+    cluster.kill(2, 3)
+    eventually(lambda: cluster.cli("declare-lost", 2, 3, "--yes", check=False).returncode == 0)
+    cluster.cli("source", "adopt", table, folder)

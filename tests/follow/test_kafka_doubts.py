@@ -16,6 +16,7 @@ from small_tables import create_with, values
 from test_debezium_events import KEY
 from test_kafka_history import broker
 from test_kafka_order import VERSIONS, Topic
+from tills import erase
 
 __all__ = ["broker"]
 
@@ -54,16 +55,49 @@ def test_a_replayed_event_takes_no_row_back(cluster: Cluster, broker: Broker) ->
     assert topic.read() == [4]
 
 
-@pytest.mark.parametrize(
-    "between",
-    [10, pytest.param(250_000, marks=pytest.mark.xfail(strict=True, reason="only so many events are remembered"))],
-)
+def test_a_replay_loses_no_row_whose_last_change_was_logged_first(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    for message in 2 * [event(1, 600, "c"), event(1, 904, "d"), None, event(2, 832, "c")]:
+        topic.log.add(message, KEY)
+    assert topic.read() == [2]
+
+
+def test_a_replay_brings_no_erased_row_back(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    for steps in [2], []:
+        for message in event(1, 10, "c"), event(2, 20):
+            topic.log.add(message, KEY)
+        assert topic.read() == steps
+        erase(cluster, topic.table, KEY["account"])
+
+
+def test_a_replay_fills_a_truncated_table_again(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    for message in 2 * [{"op": "t", "source": {"lsn": 5}}, event(1, 10, "c")]:
+        topic.log.add(message, KEY)
+    assert topic.read() == [1]
+
+
+@pytest.mark.parametrize("between", [10, 250_000])
 def test_a_replay_is_known_after_a_restart(cluster: Cluster, broker: Broker, between: int) -> None:
     topic = Topic(cluster, broker, MOVING)
     topic.log.add(event(1, 10, "c"), KEY)
     for lsn in range(20, 20 + between):
         topic.log.add(event(2, lsn), KEY)
     assert topic.read() == [2]
+    topic.log.add(event(1, 10, "c"), KEY)
+    assert topic.read() == [2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells it from a restored database's event")
+def test_a_replay_of_a_compacted_event_is_known(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    broker.create(topic.table, policy="compact")
+    (topic.log,) = broker.topics[topic.table]
+    for message in event(1, 10, "c"), event(2, 20):
+        topic.log.add(message, KEY)
+    topic.read()
+    topic.log.compact()
     topic.log.add(event(1, 10, "c"), KEY)
     assert topic.read() == [2]
 
@@ -192,3 +226,25 @@ def test_a_topic_that_is_read_anew_keeps_the_keys_of_its_dates(cluster: Cluster,
     for _ in range(2):
         topic.end()
         assert topic.read("--timezone=Europe/Paris") == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the marker of a commit for compaction's gap")
+def test_a_late_change_may_follow_the_marker_of_a_commit(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, VERSIONS)
+    broker.create(topic.table, policy="compact")
+    (log,) = broker.topics[topic.table]
+    topic.read()
+    for step in 5, 4:
+        log.add({**KEY, "step": step}, KEY, flags=IN_TRANSACTION)
+        log.commit()
+    assert topic.read() == [5]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its row cannot be looked up, and others may have written"
+)
+def test_a_topic_with_versions_may_begin_with_a_short_tombstone(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, VERSIONS)
+    topic.log.add(None, {"id": 2})
+    topic.send(1)
+    assert topic.read() == [1]

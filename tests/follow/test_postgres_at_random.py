@@ -74,7 +74,7 @@ OF_PARTITIONS = [
     "vacuum full $_2",
 ]
 ERASING = ["alter table $ drop note, add note text default '@', alter note set storage external"]
-ERASING_PARTITIONS = [f"drop table $_2; {SECOND}"]
+DROPPING = f"drop table $_2; {SECOND}"  # Likewise.
 # Each strikes at one request of a copy.
 FAULTS = ["killed before", "killed after", "killed, and it lands late", "answer lost", "node killed"]
 
@@ -185,12 +185,13 @@ def test_the_table_equals_its_source_or_the_follower_stops(
     definition = f"{TABLE} partition by range (id); {LONG}; {FIRST} {SECOND}" if is_partitioned else f"{TABLE}; {LONG}"
     pair = Pair(start_cluster(partitions=4), server, SCHEMA, definition)
     harmless = {"upkeep": UPKEEP, "migration": MIGRATIONS + OF_PARTITIONS * is_partitioned}
-    ran: set[str] = set()  # In this round, but for the pruning of an empty partition.
+    ran: set[str] = set()  # In this round, but for the pruning or dropping of an empty partition.
 
     def run(statements: list[str], count: int) -> None:
         for statement in draw.choices(statements, k=count):
             print(drawn := statement.replace("@", str(draw.randrange(9))).replace("#", str(next(numbers))))
-            if drawn != PRUNING or server.run(f"select 1 from {pair.name}_1 limit 1"):
+            part = {PRUNING: 1, DROPPING: 2}.get(drawn)
+            if not part or server.run(f"select 1 from {pair.name}_{part} limit 1"):
                 ran.add(drawn)
             pair.run(drawn)
 
@@ -201,7 +202,7 @@ def test_the_table_equals_its_source_or_the_follower_stops(
             server.stop(draw.choice([signal.SIGINT, signal.SIGQUIT]))
             server.start()
         elif event == "erasure":
-            run(ERASING + ERASING_PARTITIONS * is_partitioned, 1)
+            run(ERASING + [DROPPING] * is_partitioned, 1)
         else:
             run(harmless[event], 2)
 
@@ -233,6 +234,7 @@ def test_the_table_equals_its_source_or_the_follower_stops(
             is_dropped = (
                 not is_current and events == ["erasure", "restore"] and "has been dropped" in follower.failure()
             )
+            is_pruned |= not is_current and DROPPING in ran and "dropped or detached" in follower.failure()
             if is_dropped or (is_pruned and ("restore" in events or "truncate $" in ran)):
                 rows = table_rows(pair.cluster, pair.name)  # The later event may have undone what stopped it.
                 follower.kill()
@@ -251,5 +253,6 @@ def test_the_table_equals_its_source_or_the_follower_stops(
                 follower.start()
                 assert pair.catches_up(follower), follower.said()
             else:
-                assert "erasure" not in events or "restore" in events, follower.said()
+                has_erased = any("drop note" in one for one in ran) or (DROPPING in ran and "truncate $" not in ran)
+                assert not has_erased or "restore" in events, follower.said()
             pair.check_one_slot()

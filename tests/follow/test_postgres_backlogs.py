@@ -232,6 +232,39 @@ def test_a_partition_that_came_and_went_hides_no_truncation(cluster: Cluster, se
         pair.check_broken(follower, "dropped or detached")
 
 
+GONE = {
+    "empty": "drop table $_next",
+    "emptied": "insert into $ values (60, 1, 1); delete from $ where id = 60; alter table $ detach partition $_next",
+    "replaced": "drop table $_next; create table $_3 partition of $ default; insert into $ values (60, 1, 1)",
+}
+
+
+@pytest.mark.parametrize("name", GONE)
+def test_an_empty_partition_may_go(cluster: Cluster, server: Postgres, name: str) -> None:
+    pair = migrated_unwatched(cluster, server, PARTITIONED, GONE[name])
+    pair.source = f"(select id, account, step, note from {pair.name})"
+    with pair.follow() as follower:
+        pair.check_copied(follower, "dropped or detached")
+
+
+@pytest.mark.parametrize("cover", ["", ATTACH, "insert into $ values (2, 1, 1)"], ids=["none", "attached", "inserted"])
+def test_one_with_rows_costs_one_copy_and_stops_it(cluster: Cluster, server: Postgres, cover: str) -> None:
+    pair = migrated_unwatched(cluster, server, PARTITIONED, f"drop table $_new; {cover}")
+    assert "dropped or detached, so" in pair.refusal()
+    last_id = "create table $_x (); select '$_x'::regclass::oid; drop table $_x".replace("$", pair.name)
+    before = int(server.run(last_id))
+    assert "dropped or detached, so" in pair.refusal()
+    assert int(server.run(last_id)) == before + 3  # Its own table and types. A copy would make a publication.
+    assert sorted(table_rows(cluster, pair.name)) == [(1, 1, 1, None), (6, 1, 1, None)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it does not ask whether the mirror has values there")
+def test_an_empty_column_may_go(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "alter table $ drop note, drop other")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+
+
 NEEDLESS = {
     "packed_and_gained": (PARTITIONED, f"vacuum full $; {ATTACH}; insert into $ values (101, 1, 1)"),
     "packed_gained_and_changed": (
@@ -252,6 +285,36 @@ NEEDLESS = {
 @pytest.mark.parametrize("name", NEEDLESS)
 def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server: Postgres, name: str) -> None:
     pair = migrated_unwatched(cluster, server, *NEEDLESS[name])
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+def test_a_table_may_be_hashed_by_a_domain(cluster: Cluster, server: Postgres) -> None:
+    definition = f"""create domain $_id as int; {PLAIN.replace("(id int", "(id $_id")} partition by hash (id);
+        create table $_0 partition of $ for values with (modulus 2, remainder 0);
+        create table $_1 partition of $ for values with (modulus 2, remainder 1)"""
+    pair = Pair(cluster, server, definition=definition)
+    pair.run("drop table $_1")
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run("""create table $_2 (like $); alter table $ attach partition $_2 for values with (modulus 2, remainder 1);
+        insert into $ select n, 1, 1 from generate_series(1, 20) n; vacuum full $_0""")
+    with pair.follow() as follower:
+        assert pair.catches_up(follower), follower.said()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second move's deletes count as the new partitions'")
+def test_two_partitions_may_take_rows_from_the_default_one(cluster: Cluster, server: Postgres) -> None:
+    def move(first: int) -> str:
+        return f"""begin; create table $_{first} (like $); insert into $_{first} select * from $ where id = {first};
+            delete from $ where id = {first};
+            alter table $ attach partition $_{first} for values from ({first}) to ({first + 100}); commit;"""
+
+    definition = (
+        f"{PARTITIONED}; create table $_rest partition of $ default; insert into $ values (100, 1, 1), (200, 1, 1)"
+    )
+    backlog = f"{move(100)} insert into $ values (101, 1, 1); {move(200)} vacuum full $_old"
+    pair = migrated_unwatched(cluster, server, definition, backlog)
     with pair.follow() as follower:
         assert pair.catches_up(follower), follower.said()
 

@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from exports import table_rows
-from harness import Cluster, eventually
+from harness import PATIENCE_S, Cluster, eventually
 from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
 from servers import Postgres, following, needs_postgres_18, rejects_in
 
@@ -195,6 +195,36 @@ def test_a_dropped_publication_makes_no_update_fail(cluster: Cluster, server: Po
         updating.result()
         ending.result()
     assert not server.run(f"select 1 from pg_publication where pubname = '{publication}'")
+
+
+def test_the_end_waits_for_no_write_of_another_table(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, f"{PLAIN}; create table $_other (id int)", "")
+    (publication,) = pair.slots()
+    with ThreadPoolExecutor() as pool, server.transaction("select pg_advisory_xact_lock(1)"):
+        pool.submit(pair.run, "insert into $_other select 1 from pg_advisory_xact_lock(1)")
+        eventually(lambda: server.run("select 1 from pg_locks where not granted"))
+        with pair.follow("--end") as ending:
+            assert ending.process.wait(PATIENCE_S) == 0 and "Waiting" not in ending.said()
+    assert not server.run(f"select 1 from pg_publication where pubname = '{publication}'")
+
+
+@pytest.mark.parametrize(
+    "hindrance",
+    ["lock $ in share update exclusive mode", "insert into $_old values (0, 0, 0)"],
+    ids=["vacuum", "write"],
+)
+def test_the_end_says_whom_it_waits_for(cluster: Cluster, server: Postgres, hindrance: str) -> None:
+    pair = migrated_unwatched(cluster, server, PARTITIONED, "")
+    (publication,) = pair.slots()
+    with ThreadPoolExecutor() as pool, server.transaction("select pg_advisory_xact_lock(1)"):
+        pool.submit(pair.run, f"begin; {hindrance}; select pg_advisory_xact_lock(1); commit")
+        eventually(lambda: server.run("select pid from pg_locks where not granted"))
+        holder = server.run("select pid from pg_locks where not granted")
+        with pair.follow("--end") as ending:
+            ending.until(lambda: f"process {holder} (admin), which holds a lock on" in ending.said())
+            assert ending.process.wait(30 + PATIENCE_S) == 0
+            assert f"DROP PUBLICATION {publication}" in ending.said()
+    assert not server.run(f"select 1 from pg_replication_slots where slot_name = '{publication}'")
 
 
 def test_a_locked_table_keeps_an_old_publication_and_is_followed(cluster: Cluster, server: Postgres) -> None:

@@ -1,5 +1,6 @@
 """A read of one partition key sees all of a transaction of PostgreSQL, or none of it."""
 
+import contextlib
 import shlex
 import signal
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from feeds import stored
 from harness import PATIENCE_S, Cluster, eventually
 from pairs import PARTITIONED, PLAIN, TWO_ROWS, Pair, server, spare_node
 from relay import relay
-from servers import Postgres, rejects_in
+from servers import Postgres, catches_up, following, rejects_in
 
 __all__ = ["server"]
 
@@ -220,11 +221,90 @@ def test_a_follower_completes_a_batch_before_it_stops(
     assert stored(pair.cluster, pair.name) == [(n, n, 1) for n in range(60)]
 
 
-@pytest.mark.xfail(strict=True, reason="only the log has the rest of a batch, and nothing says that one was cut")
-def test_no_cut_batch_is_served_after_its_log_is_lost(start_cluster: StartCluster, server: Postgres) -> None:
+def refusal_of_a_count(pair: Pair) -> str:
+    reply = pair.cluster.request("POST", "/v1/query", {"sql": f"select count(*) n from {pair.name}"})
+    assert reply.status == 503, reply.json()
+    return str(reply.json()["reason"])
+
+
+@pytest.mark.parametrize(
+    ("loss", "flags"),
+    [("alter table $ drop note", []), ("alter table $ drop note", ["--end"]), ("alter table $ rename to $_x", [])],
+    ids=["column", "end", "table"],
+)
+def test_no_cut_batch_is_served_after_its_log_is_lost(
+    start_cluster: StartCluster, server: Postgres, loss: str, flags: list[str]
+) -> None:
     pair = Pair(start_cluster(nodes=4, replicas=1), server)
     cut_a_batch(pair)
+    lose_the_log(pair, f"{loss}; drop table if exists $_x")
+    assert "a part of a transaction" in pair.refusal(*flags)
+    assert refusal_of_a_count(pair) == "table_copying"
+    pair.run("drop table if exists $; create table $ (id int primary key, account int not null, step int, note text)")
+    pair.run("alter table $ replica identity full; insert into $ values (1, 1, 1)")
+    with pair.follow("--copy-again") as follower:
+        follower.await_following()
+    assert count_of(pair) == 1
+
+
+def test_a_follower_of_the_right_server_completes_a_hidden_batch(start_cluster: StartCluster, server: Postgres) -> None:
+    pair = Pair(start_cluster(nodes=4, replicas=1), server)
+    cut_a_batch(pair)
+    with contextlib.closing(Postgres()) as other:
+        other.run(PLAIN.replace("$", pair.name))
+        with following(pair.cluster, pair.name, other.url) as follower:
+            assert "another server" in follower.failure()
+    assert refusal_of_a_count(pair) == "table_copying"
+    with pair.follow() as follower:
+        assert pair.catches_up(follower)
+
+
+def test_a_whole_batch_is_served_though_its_position_was_not_saved(cluster: Cluster, server: Postgres) -> None:
+    pair, batches = Pair(cluster, server), []
+
+    def admit(_method: str, _path: str, body: bytes) -> bool:
+        if batches:
+            follower.process.kill()
+            return False
+        if b"the last batch" in body:
+            batches.append(body)
+        return True
+
+    with relay(cluster, admit) as url, pair.follow("--url", url, "--token", cluster.token) as follower:
+        follower.await_following()
+        pair.run("insert into $ select n, n, 1, 'the last batch' from generate_series(0, 59) n")
+        follower.process.wait(PATIENCE_S)
+    eventually(lambda: count_of(pair) == 60)
     lose_the_log(pair)
-    pair.refusal()
-    counted = pair.cluster.request("POST", "/v1/query", {"sql": f"select count(*) n from {pair.name}"})
-    assert counted.status == 503 or counted.ok()["rows"][0]["n"] in (0, 60)
+    assert "a part of a transaction" not in pair.refusal()
+    cluster.cli("follow", pair.name, server.url, "--end")
+    assert count_of(pair) == 60
+
+
+def test_a_bad_record_late_in_a_large_transaction_stops_no_call(
+    cluster: Cluster, server: Postgres, tmp_path: Path
+) -> None:
+    pair = Pair(cluster, server)
+    with pair.follow() as follower:
+        follower.await_following()
+    pair.run("insert into $ values (0, 0, 1)")
+    pair.run("insert into $ select n, n, nullif(n % 70000, 0) from generate_series(1, 150000) n where n <> 70000")
+    assert "--rejects" in pair.refusal()
+    assert cluster.request("GET", f"/v1/tables/{pair.name}/rows?key=1").ok()["rows"] == []
+    assert count_of(pair) == 1
+    with pair.follow("--rejects", tmp_path / "rejects") as follower:
+        assert catches_up(cluster, pair.name, follower)
+    assert (count_of(pair), len(rejects_in(tmp_path / "rejects"))) == (149_999, 1)
+
+
+def test_a_large_transaction_needs_no_temporary_file(
+    cluster: Cluster, server: Postgres, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    pair = Pair(cluster, server)
+    monkeypatch.setenv("TMPDIR", "/proc")
+    with pair.follow() as follower:
+        follower.await_following()
+        pair.run("insert into $ select n, n, 1 from generate_series(1, 150000) n")
+        assert catches_up(cluster, pair.name, follower)
+        assert "before all of it has been read" in follower.said()
+    assert count_of(pair) == 150_000

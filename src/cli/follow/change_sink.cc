@@ -1,6 +1,7 @@
 #include "cli/follow/change_sink.h"
 
 #include "base/check.h"
+#include "base/codec.h"
 
 namespace th::follow {
 namespace {
@@ -48,27 +49,83 @@ Result<> ChangeSink::reject(std::uint32_t lane, FeedPosition position, Error cau
 void ChangeSink::begin_transaction() {
   TH_CHECK(state_.positions.size() == 1);
   transaction_ = {changes_.size(), rejects_.size(), state_.positions.front()};
+  may_hold_ = true;
+}
+
+Result<> ChangeSink::end_transaction(const std::function<void()>& keep_alive) {
+  TH_TRY(send_held(keep_alive));
+  transaction_.reset();
+  may_hold_ = false;
+  return {};
+}
+
+ChangeSink::Unsent ChangeSink::take_unsent() {
+  reject_bytes_ = 0;
+  return {std::exchange(changes_, {}), std::exchange(rows_, RowBatchBuilder(schema_)).finish(),
+          std::exchange(rejects_, {}), state_};
+}
+
+// It takes one row for each change.
+Result<> ChangeSink::put_back(Unsent unsent) {
+  const EncodedRows rows = TH_TRY(EncodedRows::open(schema_, unsent.rows, kDecodedCells));
+  std::vector<Value> scratch;
+  for (std::uint32_t at = 0; at < unsent.changes.size(); ++at) rows_.append(rows.row(at, scratch));
+  changes_ = std::move(unsent.changes);
+  rejects_ = std::move(unsent.rejects);
+  state_.positions = std::move(unsent.state.positions);
+  state_.changes = unsent.state.changes;
+  state_.rejected = unsent.state.rejected;
+  return {};
+}
+
+Result<ChangeSink::Unsent> ChangeSink::take_held() { return decode<Unsent>(TH_TRY(held_.pop())); }
+
+Result<> ChangeSink::hold() {
+  Unsent unsent = take_unsent();
+  const Result<> held = held_.push(encode(unsent));
+  if (held) return {};
+  fmt::print(stderr, "A large transaction is stored before all of it has been read: {}\n", held.error().detail);
+  may_hold_ = false;
+  TH_TRY(failure_ = put_back(std::move(unsent)));
+  TH_TRY(send_held([] {}));
+  return start_sending();
+}
+
+Result<> ChangeSink::send_held(const std::function<void()>& keep_alive) {
+  if (held_.empty()) return {};
+  const auto send_all = [&]() -> Result<> {
+    Unsent rest = take_unsent();
+    for (; !held_.empty(); keep_alive()) {
+      TH_TRY(put_back(TH_TRY(take_held())));
+      TH_TRY(start_sending());
+    }
+    return put_back(std::move(rest));
+  };
+  const Result<> sent = send_all();
+  if (sent) return {};
+  std::ignore = await_sending();
+  return failure_ = sent;
 }
 
 Result<> ChangeSink::drop_open_transaction() {
   if (!transaction_) return {};
   const Before before = *std::exchange(transaction_, {});
-  const Bytes all = std::exchange(rows_, RowBatchBuilder(schema_)).finish();
-  const EncodedRows rows = TH_TRY(EncodedRows::open(schema_, all, kDecodedCells));
-  std::vector<Value> scratch;
-  for (std::uint32_t at = 0; at < before.changes; ++at) rows_.append(rows.row(at, scratch));
-  state_.changes -= changes_.size() - before.changes;
-  state_.rejected -= rejects_.size() - before.rejects;
-  changes_.resize(before.changes);
-  rejects_.resize(before.rejects);
-  state_.positions.front() = before.position;
-  return {};
+  Unsent first = take_unsent();
+  if (!held_.empty()) first = TH_TRY(take_held());
+  held_ = {};
+  may_hold_ = false;
+  first.state.changes -= first.changes.size() - before.changes;
+  first.state.rejected -= first.rejects.size() - before.rejects;
+  first.state.positions.front() = before.position;
+  first.changes.resize(before.changes);
+  first.rejects.resize(before.rejects);
+  return put_back(std::move(first));
 }
 
 Result<> ChangeSink::send_if_due(bool idle) {
   const std::size_t halves = transaction_ ? 3 : 2;
   if (rows_.size_bytes() + reject_bytes_ >= kBatchBytes * halves / 2 || changes_.size() >= kBatchChanges * halves / 2)
-    return start_sending();
+    return may_hold_ ? hold() : start_sending();
   // While the source has more, a slow answer must not make the very next change due.
   const auto waited = Clock::now() - (idle ? last_sent_ : std::max(last_sent_, flushed_));
   const bool is_due = waited >= (idle && !changes_.empty() ? kBatchGap : kReportInterval);

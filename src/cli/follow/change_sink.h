@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "cli/follow/file_queue.h"
 #include "cli/follow/follower.h"
 
 namespace th::follow {
@@ -35,11 +36,12 @@ class ChangeSink {
   // It is an error unless there is a file of rejects. In a mirror, the caller then erases the row.
   Result<> reject(std::uint32_t lane, FeedPosition position, Error cause, std::string text);
 
-  // For a feed with one lane. What is added between these two goes into one batch, unless it is too large for that or
-  // flush() is called. Its partitions then refuse reads until the position lies beyond it. If the reading ends in
-  // between, finish() leaves out what has not been sent.
+  // For a feed with one lane. What is added between these two goes into one batch, unless it is too large for that.
+  // Then it waits in a file until its end, as a bad record may yet stop it, and its partitions refuse reads until the
+  // position lies beyond it. If the reading ends in between, finish() leaves out what has not been sent.
   void begin_transaction();
-  void end_transaction() { transaction_.reset(); }
+  // `keep_alive` runs after each batch of those that have waited.
+  Result<> end_transaction(const std::function<void()>& keep_alive);
 
   // To call between two records. With `idle`, the source has no more just now.
   Result<> send_if_due(bool idle);
@@ -60,6 +62,19 @@ class ChangeSink {
     FeedPosition position;
   };
 
+  // All that has been added and not sent, and the state after it.
+  struct Unsent {
+    std::vector<RowChange> changes;
+    Bytes rows;
+    std::vector<BadRecord> rejects;
+    FeedState state;
+  };
+
+  Unsent take_unsent();
+  Result<> put_back(Unsent unsent);
+  Result<Unsent> take_held();
+  Result<> hold();
+  Result<> send_held(const std::function<void()>& keep_alive);
   Result<> drop_open_transaction();
   TransactionStep take_transaction_step();
   Result<> start_sending();
@@ -78,6 +93,8 @@ class ChangeSink {
   std::vector<BadRecord> rejects_;
   std::size_t reject_bytes_ = 0;
   std::optional<Before> transaction_;
+  FileQueue held_;  // Of that.
+  bool may_hold_ = false;
   Clock::time_point last_sent_;
   Clock::time_point flushed_;
   FeedPosition saved_;

@@ -313,15 +313,43 @@ Result<ChangesOutcome> Follower::send(ChangeBatch batch, FeedState next, Transac
   if (step == TransactionStep::goes_on) state_.sent = next.sent;
   FeedRequest request{{hash_of_source_name(name_), ticket_, state_}, table_.stored_columns(), std::move(batch)};
   request.transaction_step.set(table_.level(), step);
-  Result<ChangesOutcome> outcome;
-  while (!(outcome = table_.apply(client_, request))) {
-    if (!outcome.error().retryable() || stopping) return outcome;
-    fmt::print(stderr, "Still waiting for the cluster: {}\n", outcome.error().detail);
-  }
+  ChangesOutcome outcome = TH_TRY(apply(request));
   ++saves_;
   current_us_ = next.current_us;
   state_ = std::move(next);
   return outcome;
+}
+
+Result<ChangesOutcome> Follower::apply(const FeedRequest& request) {
+  while (true) {
+    Result<ChangesOutcome> outcome = table_.apply(client_, request);
+    if (outcome || !outcome.error().retryable() || stopping) return outcome;
+    fmt::print(stderr, "Still waiting for the cluster: {}\n", outcome.error().detail);
+  }
+}
+
+Result<ChangesOutcome> Follower::take_step(CutStep step) {
+  FeedRequest request{{hash_of_source_name(name_), ticket_, {.era = state_.era}}, table_.stored_columns()};
+  request.cut_step.set(table_.level(), step);
+  return request.cut_step.is_left_out() ? ChangesOutcome() : apply(request);
+}
+
+Result<std::optional<FeedPosition>> Follower::find_cut_batch() {
+  if (is_closed_ || state_.positions.size() != 1) return std::nullopt;
+  TH_TRY(read_table_again());
+  const LastBatch last = *TH_TRY(take_step(CutStep::ask)).last_batch;
+  return last.is_cut_after(state_.positions.front()) ? std::optional(last.mark.end) : std::nullopt;
+}
+
+Result<bool> Follower::hide_cut_batch() {
+  const std::optional<FeedPosition> end = TH_TRY(find_cut_batch());
+  if (!end) return false;
+  TH_TRY(save(state_));  // A request that has failed may have used up the number of this save.
+  FeedState state = state_;
+  state.sent[0] = std::max(state.sent[0], *end);
+  TH_TRY(save(std::move(state)));
+  std::ignore = TH_TRY(take_step(CutStep::hide));
+  return true;
 }
 
 Result<> Follower::save(FeedState state) {

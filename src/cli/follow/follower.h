@@ -85,6 +85,11 @@ class Follower {
   // Saves this state at once.
   Result<> save(FeedState state);
 
+  // For a feed with one lane: the end of a batch that some of its partitions have and others lack. It changes nothing.
+  Result<std::optional<FeedPosition>> find_cut_batch();
+  // If there is one, all partitions refuse reads until a follower gets beyond it. False if there is none.
+  Result<bool> hide_cut_batch();
+
   // Runs the session until it succeeds: again if the table is altered, or after an error that may pass. Between two
   // runs, table() is read anew.
   Result<> keep_trying(const std::function<Result<>()>& session);
@@ -94,6 +99,8 @@ class Follower {
  private:
   Follower(const Options& options, Client client, load::RemoteTable table, std::string name)
       : options_(&options), client_(std::move(client)), table_(std::move(table)), name_(std::move(name)) {}
+  Result<ChangesOutcome> apply(const FeedRequest& request);
+  Result<ChangesOutcome> take_step(CutStep step);
   Result<> read_record();
   Result<> take_ticket();
   // While a copy is owed, it has the schema of that.

@@ -159,10 +159,17 @@ void JsonEvents::leave_out_twins(Object& object) {
 std::optional<LoggedEvent> JsonEvents::logged_event() {
   const JsonField* const source = row_ == &value_ ? nullptr : value_.find("source", Json::nested);
   if (source == nullptr || !source_.parse(value_, *source)) return std::nullopt;
-  const JsonField* const lsn = source_.find("lsn", Json::number);
-  LoggedEvent event;
-  if (lsn == nullptr || !absl::SimpleAtoi(std::string(lsn->text), &event.lsn)) return std::nullopt;
-  event.hash = checksum(row_ != nullptr ? row_->text : key_text_, event.lsn);
+  const auto number = [this](std::string_view name) -> std::optional<std::uint64_t> {
+    const JsonField* const field = source_.find(name, Json::number);
+    std::uint64_t value = 0;
+    return field != nullptr && absl::SimpleAtoi(std::string(field->text), &value) ? std::optional(value) : std::nullopt;
+  };
+  const std::optional<std::uint64_t> lsn = number("lsn");
+  if (!lsn) return std::nullopt;
+  LoggedEvent event{.lsn = *lsn,
+                    .commit_ms = static_cast<std::int64_t>(number("ts_ms").value_or(0)),
+                    .transaction = static_cast<std::uint32_t>(number("txId").value_or(0))};
+  event.hash = absl::HashOf(row_ != nullptr ? row_->text : key_text_, event.lsn, event.commit_ms);
   return event;
 }
 

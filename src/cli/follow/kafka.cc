@@ -109,10 +109,14 @@ class TopicFollower {
 
  private:
   Result<std::optional<FeedState>> read(Follower& follower, TopicSession::Until until) {
-    const auto consumer = TH_TRY(open_consumer_());
-    auto end = TopicSession(follower, TH_TRY(TopicNote::of(follower.state())), *consumer, topic_, reading_).run(until);
-    if (!end && end.error().code == Code::expired) end.error().code = Code::unavailable;  // find_start() says more.
-    return end;
+    while (true) {
+      const auto consumer = TH_TRY(open_consumer_());
+      auto end =
+          TopicSession(follower, TH_TRY(TopicNote::of(follower.state())), *consumer, topic_, reading_).run(until);
+      if (!end && end.error().code == Code::expired) end.error().code = Code::unavailable;  // find_start() says more.
+      if (end || end.error().reason != kRecallsMore) return end;
+      fmt::print(stderr, "The message at {}.\n", end.error().detail);
+    }
   }
 
   Result<Follower> begin_empty(FeedState state) {

@@ -77,9 +77,11 @@ Result<> TopicSession::read(Until until) {
   if ((watches_lanes() || (order_ == Order::offsets && note_.envelopes)) && sink_.state().changes > 0) {
     const std::vector<std::uint64_t> firsts = TH_TRY(topic_.watcher->offsets(KafkaConsumer::Edge::first));
     TH_TRY(check_partitions(firsts.size()));
-    starts = starts_of_recall(resumed_, firsts, watches_lanes() ? UINT64_MAX : Replays::kRecentEvents);
-    for (std::uint32_t lane = 0; lane < starts.size(); ++lane)
+    starts = starts_of_recall(resumed_, firsts, watches_lanes() ? UINT64_MAX : topic_.recalled_events);
+    for (std::uint32_t lane = 0; lane < starts.size(); ++lane) {
       if (starts[lane] < resumed_[lane].major) recalling_.insert(lane);
+      if (starts[lane] > firsts[lane]) replays_.begin_late();
+    }
   }
   for (const std::uint64_t start : starts) TH_TRY(consumer_.start_next(start));
   for (bool idle = false; !is_stopping() && (until == Until::stopped || sink_.state().copying);) {
@@ -97,6 +99,7 @@ Result<> TopicSession::pass(const Message& message) {
   const std::uint32_t lane = message.partition;
   const FeedState& state = sink_.state();
   if (message.offset + (message.is_end ? 0 : 1) >= resumed_.at(lane).major) recalling_.erase(lane);
+  if (!message.is_end) replays_.pass(lane, message.offset);
   if (message.offset < resumed_.at(lane).major) return message.is_end ? Result<>() : recall(message);
   if (const Gap gap{lane, state.positions.at(lane).major, message.offset}; gap.first < gap.end) {
     const std::optional<Compaction> compaction = TH_TRY(topic_.compaction.ask());
@@ -111,7 +114,7 @@ Result<> TopicSession::pass(const Message& message) {
   }
   if (message.is_end) return {};
   history_.note(message);
-  if (!sink_.has_passed(lane, {message.offset, 1})) TH_TRY(take(message));
+  TH_TRY(sink_.has_passed(lane, {message.offset, 1}) ? recall(message) : take(message));
   unopened_.at(lane) = false;
   if (!is_truncated_) sink_.reach(lane, {message.offset + 1, 0});
   return {};
@@ -136,6 +139,8 @@ Result<> TopicSession::take(const Message& message) {
       meaning_of(events_, sink_.schema(), circumstances_of(message), message.key, message.value);
   if (!meaning) return at(spell_offset(lane, position), meaning.error());
   auto [step, changes, fault] = *meaning;
+  const std::optional<LoggedEvent> event = logged_event(message, step);
+  if (event) TH_TRY(check_recall(message, *event));
   is_truncated_ = step == empty_the_table;
   if (step == pass_if_absent) {
     if (!TH_TRY(is_absent(changes.front().row))) step = stop;
@@ -145,7 +150,11 @@ Result<> TopicSession::take(const Message& message) {
   if (step == reject_and_store)
     TH_TRY(sink_.reject(lane, position, std::move(fault), std::string(message.value.value_or(message.key))));
   TH_TRY(check_lanes(message, changes));
-  if (step != store || !message.value || !is_replayed(changes)) TH_TRY(add(message, changes));
+  // A move is never passed over, since only one of its two rows may have gone on.
+  if (!event || changes.size() != 1 || !replays_.is_repeat(hash_of_key(changes.front().row), *event)) {
+    remember(event, changes);
+    TH_TRY(add(message, changes));
+  }
   note_.envelopes = events_.has_seen_envelopes();
   note_.deleted.erase(lane);
   if (step == store && message.value && !changes.empty() && changes.back().kind == RowChange::Kind::erase)
@@ -162,11 +171,13 @@ std::uint64_t TopicSession::hash_of_key(std::span<const Value> row) const {
 // Later on, a row may well go on in another partition, as its earlier changes have all been read.
 bool TopicSession::watches_lanes() { return order_ == Order::offsets && resumed_.size() > 1 && sink_.state().copying; }
 
+// An earlier follower may have known less, so each message counts as applied.
 Result<> TopicSession::recall(const Message& message) {
   const Result<Meaning> meaning =
       meaning_of(events_, sink_.schema(), circumstances_of(message), message.key, message.value);
+  if (!meaning || meaning->step == Meaning::Step::empty_the_table) replays_.forget_rows();
   if (!meaning) return {};
-  if (meaning->step == Meaning::Step::store && message.value) std::ignore = is_replayed(meaning->changes);
+  remember(logged_event(message, meaning->step), meaning->changes);
   return check_lanes(message, meaning->changes);
 }
 
@@ -181,13 +192,23 @@ Result<> TopicSession::check_lanes(const Message& message, std::span<const JsonE
   return {};
 }
 
-// A move is never passed over, since only one of its two rows may have gone on.
-bool TopicSession::is_replayed(std::span<const JsonEvents::Change> changes) {
-  const std::optional<LoggedEvent> event = order_ == Order::offsets ? events_.logged_event() : std::nullopt;
-  if (!event || changes.empty()) return false;
-  if (changes.size() == 1) return replays_.is_overtaken(hash_of_key(changes.front().row), *event);
-  for (const JsonEvents::Change& change : changes) replays_.note(hash_of_key(change.row), *event);
-  return false;
+std::optional<LoggedEvent> TopicSession::logged_event(const Message& message, Meaning::Step step) {
+  if (order_ != Order::offsets || step != Meaning::Step::store || !message.value) return std::nullopt;
+  std::optional<LoggedEvent> event = events_.logged_event();
+  if (event) event->lane = message.partition;
+  return event;
+}
+
+Result<> TopicSession::check_recall(const Message& message, LoggedEvent event) {
+  if (topic_.recalled_events >= Replays::kMostEvents || !replays_.may_have_forgotten(event)) return {};
+  topic_.recalled_events = std::min(4 * topic_.recalled_events, Replays::kMostEvents);
+  return fail(Code::unavailable, kRecallsMore, "{} may repeat an old event, so the last {} are read again",
+              spell_offset(message.partition, {message.offset}), topic_.recalled_events);
+}
+
+void TopicSession::remember(std::optional<LoggedEvent> event, std::span<const JsonEvents::Change> changes) {
+  for (const JsonEvents::Change& change : order_ == Order::offsets ? changes : decltype(changes)())
+    replays_.note(hash_of_key(change.row), event, change.kind == RowChange::Kind::erase);
 }
 
 Result<> TopicSession::face(const TopicNote::LeftOut& left_out) {

@@ -74,7 +74,11 @@ struct Topic {
   std::uint32_t table_partitions = 0;
   std::optional<std::int64_t> skipping_since_us;
   std::set<std::string> forgiven;
+  std::size_t recalled_events = Replays::kRecentEvents;
 };
+
+// The reason of an error after which another session goes on, with a greater Topic::recalled_events.
+inline constexpr const char* kRecallsMore = "recalls_more";
 
 // Reads a topic from the follower's positions into its table or stage. One thread.
 class TopicSession {
@@ -103,7 +107,9 @@ class TopicSession {
   bool watches_lanes();
   Result<> recall(const Message& message);
   Result<> check_lanes(const Message& message, std::span<const JsonEvents::Change> changes);
-  bool is_replayed(std::span<const JsonEvents::Change> changes);
+  std::optional<LoggedEvent> logged_event(const Message& message, Meaning::Step step);
+  Result<> check_recall(const Message& message, LoggedEvent event);
+  void remember(std::optional<LoggedEvent> event, std::span<const JsonEvents::Change> changes);
   Result<> face(const TopicNote::LeftOut& left_out);
   Result<> add(const Message& message, std::span<JsonEvents::Change> changes);
   Result<bool> is_absent(std::span<const Value> key);
@@ -131,7 +137,7 @@ class TopicSession {
   const std::vector<FeedPosition> resumed_ = sink_.state().positions;
   std::set<std::uint32_t> recalling_;  // The lanes that are still at that.
   RowLanes lanes_;
-  Replays replays_;
+  Replays replays_{topic_.recalled_events};
   // Compaction may have taken a delete from a gap then, so a stale row may be a new one. It is zero once all messages
   // of that time are stored.
   std::int64_t gap_us_ = *note_.gap_us;

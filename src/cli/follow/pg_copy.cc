@@ -1,13 +1,11 @@
 #include "cli/follow/pg_copy.h"
 
-#include <thread>
-
-#include "base/contains.h"
 #include "cli/follow/change_sink.h"
+#include "cli/follow/pg_backlog.h"
 #include "cli/follow/pg_pruning.h"
+#include "cli/follow/pg_publications.h"
 #include "cli/follow/pg_rows.h"
 #include "cli/follow/pg_watch.h"
-#include "cli/printing.h"
 
 namespace th::follow {
 namespace {
@@ -27,6 +25,7 @@ Result<PgColumns> check_source(const PgLook& look, const Schema& schema, const R
     if (const Result<> verdict = judge_look(earlier->catalog, look, schema);
         !verdict && verdict.error().reason != kNeedsCopy)
       return std::unexpected(verdict.error());
+    if (*earlier->refused_links == hash_of_links(look)) return partition_gone(look);
   }
   PgColumns columns = PgColumns::match(schema, look, bound);
   TH_TRY(check_fit(look, schema, columns, reading));
@@ -42,7 +41,7 @@ class Copy {
   Result<> fill(PgFeed feed, const std::string& publication, const PgNumbers& bound) {
     mirror_.slot = session_.slots.name_for(stage_.table().id().value);
     mirror_.publication = publication.empty() ? mirror_.slot : publication;
-    if (publication.empty()) TH_TRY(session_.slots.publish(session_.table, mirror_.slot));
+    if (publication.empty()) TH_TRY(create_publication(connection_, session_.table, mirror_.slot));
     const PgLook look = TH_TRY(take_snapshot());
     const PgColumns columns = TH_TRY(check_source(look, stage_.table().schema(), session_.reading, earlier_, bound));
     TH_TRY(session_.table.check_publication(connection_, mirror_.publication));
@@ -54,7 +53,7 @@ class Copy {
     state.copying = true;
     TH_TRY(stage_.save(std::move(state)));
     // Each key comes once, so versions only keep out the rows that were deleted here.
-    const bool leaves_out_erased = earlier_ != nullptr && !TH_TRY(has_only_new_rows(look, columns));
+    const bool leaves_out_erased = earlier_ != nullptr && TH_TRY(pass_backlog(columns)) == PgChanged::some;
     if (leaves_out_erased) stage_.set_erased_rows(ErasedRows::stay_out);
     ChangeSink sink(stage_, /*by_version=*/leaves_out_erased, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
@@ -80,42 +79,10 @@ class Copy {
     return catalog.look();
   }
 
-  // After a truncation, the log has inserted every row. If it can no longer be read, it shows nothing.
-  Result<bool> has_only_new_rows(const PgLook& look, const PgColumns& columns) {
-    if (mirror_.catalog.files_hash == earlier_->catalog.files_hash) return false;
-    if (!TH_TRY(session_.slots.start_of(earlier_->slot))) return false;
-    TH_TRY(await_idle_slot());
-    const Result<bool> is_truncated = find_truncation(look, columns);
-    TH_TRY(await_idle_slot());
-    if (is_truncated || is_stopping()) return is_truncated;
-    fmt::print(stderr, "Rows that were deleted here stay out, as the log cannot be read: {}\n",
-               printable(is_truncated.error().detail));
-    return false;
-  }
-
-  // Between the table's position and the snapshot.
-  Result<bool> find_truncation(const PgLook& look, const PgColumns& columns) const {
-    PgConnection reader = TH_TRY(PgConnection::open(stage_.options().place));
-    PgRowCount logged;
-    PgRowCounter counter({look.table, columns.unique_columns()}, logged);
-    bool is_found = false;
-    const auto take = [&](const pg::Message& message) -> Result<bool> {
-      const auto* const truncate = std::get_if<pg::Truncate>(&message);
-      is_found = truncate != nullptr && contains(truncate->relations, look.table);
-      return is_found || counter.take(message) >= mirror_.count.through;
-    };
-    TH_TRY(read_log_again(reader, *earlier_, position_, take,
-                          [](std::string_view cause) { return broken_off("{}", cause); }));
-    return is_found;
-  }
-
-  // The server lets go of a slot a moment after its reader has hung up.
-  Result<> await_idle_slot() {
-    const std::string active = fmt::format("pg_replication_slots WHERE active AND slot_name = {}",
-                                           TH_TRY(connection_.literal(earlier_->slot)));
-    for (const auto end = Clock::now() + 10s; Clock::now() < end && TH_TRY(connection_.has_row("{}", active));)
-      std::this_thread::sleep_for(10ms);
-    return {};
+  Result<PgChanged> pass_backlog(const PgColumns& columns) {
+    const bool has_other_file = mirror_.catalog.files_hash != earlier_->catalog.files_hash;
+    return let_in_changed_rows(stage_, session_, {*earlier_, position_, mirror_.witness.commit, has_other_file},
+                               columns);
   }
 
   // Ends that transaction.
@@ -155,7 +122,8 @@ class Copy {
     pg::Tuple tuple;
     PgRows::Row row;
     const std::vector<std::size_t> key = columns.unique_positions();
-    for (FeedPosition position; const std::optional<std::string_view> next = TH_TRY(connection_.next_line());) {
+    for (FeedPosition position{kAfterBacklog};
+         const std::optional<std::string_view> next = TH_TRY(connection_.next_line());) {
       ++position.minor;
       pg::parse_copy_line(line = *next, tuple);
       mirror_.count.sum.add(1, hash_key(tuple, key));
@@ -193,10 +161,17 @@ std::string choose_publication(const Options& options, const PgMirror* earlier) 
 }
 
 // A command that ends here would leave a slot that holds the server's log.
-Result<> drop_try(Follower& follower, const PgFeed& feed) {
+Result<> drop_try(Follower& follower, const PgFeed& feed, std::uint32_t table) {
   PgConnection connection = TH_TRY(PgConnection::open(follower.options().place));
   const PgSlots slots = TH_TRY(PgSlots::claim(follower, connection, feed.id));
-  return slots.drop_others(feed.slot());
+  return slots.drop_others(feed.slot(), table);
+}
+
+Result<> keep_refusal(Follower& follower, const PgSession& session, PgFeed feed, const PgLook& look) {
+  if (feed.mirror) feed.mirror->refused_links.set(follower.table().level(), hash_of_links(look));
+  FeedState state = follower.state();
+  state.note = session.note_of(feed);
+  return follower.save(std::move(state));
 }
 
 }  // namespace
@@ -225,13 +200,19 @@ Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& 
   const PgNumbers bound = TH_TRY(bound_numbers(follower, session.system, look.table));
   std::ignore = TH_TRY(check_source(look, follower.table().schema(), session.reading, earlier, bound));
   Follower stage = TH_TRY(follower.begin_copy());
-  TH_TRY(session.slots.drop_others(feed.slot()));  // No earlier stage can be swapped in any more.
+  TH_TRY(session.slots.drop_others(feed.slot(), session.table.id));  // No earlier stage can be swapped in any more.
   // The old slot is only there to prove the server's history, should that restart during the copy.
-  if (!TH_TRY(session.slots.has_room())) TH_TRY(session.slots.drop_others(""));
+  if (!TH_TRY(session.slots.has_room())) {
+    if (earlier != nullptr && has_lost_partition(earlier->catalog, look)) return partition_gone(look);
+    TH_TRY(session.slots.drop_slots());
+  }
   const Lsn position = earlier != nullptr ? follower.state().positions.at(0).major : 0;
   const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication, bound);
   if (filled) return follower.swap(std::move(stage));
-  if (!filled.error().retryable()) std::ignore = drop_try(follower, feed);
+  if (!filled.error().retryable()) std::ignore = drop_try(follower, feed, session.table.id);
+  if (earlier != nullptr && has_lost_partition(earlier->catalog, look) &&
+      filled.error().detail == partition_gone(look).error().detail)
+    TH_TRY(keep_refusal(follower, session, feed, look));
   return filled;
 }
 

@@ -27,6 +27,12 @@ Result<std::optional<std::string>> PgEncoding::to_utf8(std::string_view text) {
   return converted;
 }
 
+Result<> PgEncoding::convert_names(pg::Relation& relation) {
+  for (pg::Relation::Column& column : relation.columns)
+    if (changes(column.name)) column.name = TH_TRY(to_utf8(column.name)).value_or("");
+  return {};
+}
+
 // Of the encodings that a server can convert to UTF-8, only the EUC family has characters of several bytes.
 std::size_t PgEncoding::size_of_character(unsigned char first) const {
   if (absl::ascii_isascii(first) || !name_.starts_with("EUC_")) return 1;

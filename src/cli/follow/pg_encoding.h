@@ -3,6 +3,7 @@
 #include <map>
 
 #include "cli/follow/pg_connection.h"
+#include "cli/follow/pg_messages.h"
 
 namespace th::follow {
 
@@ -21,6 +22,8 @@ class PgEncoding {
   bool changes(std::string_view text) const;
   // None if it has no such form.
   Result<std::optional<std::string>> to_utf8(std::string_view text);
+  // One without such a form becomes empty.
+  Result<> convert_names(pg::Relation& relation);
 
  private:
   std::size_t size_of_character(unsigned char first) const;

@@ -28,6 +28,13 @@ Result<PgNewParts> PgNewParts::count(PgConnection& copying, const std::string& u
   found.part_of_ = fmt::format("CASE WHEN false THEN 0{} ELSE 0 END", cases.at(0).at(0));
   const std::string keys = fmt::format("{} FROM {}", fmt::join(names, ", "), look.name);
   found.columns_ = fmt::format("SELECT 0 AS \"tallyhost step\", {} WHERE false", keys);
+  for (const PgLook::Column& column : key) {
+    const auto domain = TH_TRY(copying.run(
+        "SELECT '::' || atttypid::regtype FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE typtype = 'd' AND "
+        "attrelid = {} AND attnum = {}",
+        look.table, column.number));
+    found.typed_ += fmt::format(", {0}{1} AS {0}", column.quoted, domain.empty() ? "" : domain[0].at(0));
+  }
   TH_TRY(found.read_copy(copying, fmt::format("SELECT tableoid, {} WHERE tableoid = {}", keys, ids), key.size()));
   return found;
 }
@@ -86,8 +93,9 @@ Result<> PgNewParts::add(const PgKeyChanges::Step& step) {
 }
 
 Result<> PgNewParts::ask() {
-  const auto parts = TH_TRY(asking_.run("SELECT {} FROM ({}{}) changes ORDER BY \"tallyhost step\"", part_of_, columns_,
-                                        std::exchange(selects_, {})));
+  const auto parts = TH_TRY(
+      asking_.run(R"(SELECT {} FROM (SELECT "tallyhost step"{} FROM ({}{}) texts) changes ORDER BY "tallyhost step")",
+                  part_of_, typed_, columns_, std::exchange(selects_, {})));
   for (std::size_t at = 0; const auto& [sign, key_hash] : std::exchange(unasked_, {})) {
     const std::uint32_t part = parse_id(parts.at(at++).at(0));
     if (part == 0) continue;

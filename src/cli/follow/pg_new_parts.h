@@ -43,6 +43,7 @@ class PgNewParts {
   PgEncoding encoding_;
   PgKeyChanges changes_;
   std::string columns_;  // A SELECT of no rows, which gives the log's texts their types and collations.
+  std::string typed_;    // Those columns with their domains, which a UNION drops and a hash asks for.
   std::string part_of_;  // An expression on those: the id of a new partition, or zero.
   std::map<std::uint32_t, std::int64_t> copied_rows_;  // By partition.
   PgKeySum copied_;

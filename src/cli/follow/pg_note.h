@@ -51,6 +51,9 @@ struct PgMirror {
   bool has_gone_back = false;
   PgRowCount count;
   Since<4, PgPastColumns> past;  // Empty if the note has no room for them.
+  // A copy has shown that a partition has gone with its rows. While hash_of_links() is this, another would only repeat
+  // it.
+  Since<4, std::uint64_t> refused_links;
 };
 
 struct PgFeed {

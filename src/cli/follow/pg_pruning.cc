@@ -6,6 +6,7 @@
 namespace th::follow {
 
 std::unexpected<Error> PgPruningCheck::in_doubt(std::string_view cause) const {
+  if (has_lost_partition_) return partition_gone(look_);
   return broken_off("a partition of {} has been truncated or written anew, and the log cannot tell which ({})",
                     look_.name, cause);
 }
@@ -25,7 +26,7 @@ Result<> PgPruningCheck::check_log_is_kept() const {
 // The rows that they have brought must not make up for rows that have gone.
 Result<> PgPruningCheck::count_new_parts(const std::string& url) {
   const std::vector<PgLook::Part> parts = new_parts(earlier_.catalog, look_);
-  if (std::ranges::none_of(parts, &PgLook::Part::was_attached)) return {};
+  if (has_lost_partition_ || std::ranges::none_of(parts, &PgLook::Part::was_attached)) return {};
   new_parts_.emplace(TH_TRY(or_doubt(PgNewParts::count(session_.connection, url, look_, key_, parts))));
   return {};
 }
@@ -43,12 +44,12 @@ Result<> PgPruningCheck::compare(PgRowCount copied) {
     if (std::holds_alternative<pg::Truncate>(message)) is_of_no_part = false;
     const auto* const change = std::get_if<pg::Change>(&message);
     if (change == nullptr || !std::exchange(is_of_no_part, false) || change->relation != look_.table) return {};
-    return broken_off("a partition of {} has been dropped or detached", look_.name);
+    return partition_gone(look_);
   };
   TH_TRY(read_log_again(
       session_.connection, earlier_, position_,
       [&](const pg::Message& message) -> Result<bool> {
-        TH_TRY(check_part(message));
+        if (!has_lost_partition_) TH_TRY(check_part(message));
         if (new_parts_) TH_TRY(or_doubt(new_parts_->take(message)));
         return counter.take(message) >= copied.through;
       },

@@ -31,6 +31,7 @@ class PgPruningCheck {
   Lsn position_;
   const PgLook& look_;
   std::vector<PgLook::Column> key_;
+  const bool has_lost_partition_ = has_lost_partition(earlier_.catalog, look_);
   std::optional<PgNewParts> new_parts_;  // If one of them was attached.
 };
 

@@ -4,13 +4,16 @@
 
 #include "base/hash.h"
 #include "cli/follow/pg_encoding.h"
+#include "cli/follow/pg_publications.h"
 #include "cli/follow/pg_sources.h"
 #include "cli/printing.h"
 
 namespace th::follow {
 namespace {
 
+// Rather than hold up the stream, a publication stays for later. After the end there is no later.
 constexpr Duration kLongestWaitToUnpublish = 10s;
+constexpr Duration kLongestWaitAtTheEnd = 30s;
 
 // A restored cluster has its original's feed, and must not take the slot from under that. So each connection also bears
 // its cluster's mark, and only the cluster that has begun the feed ends those of another.
@@ -28,39 +31,6 @@ Result<> check_no_other_cluster(Follower& follower, PgConnection& connection, st
               "another cluster follows {0} with the same slot, as after a restore. To take its place, stop its "
               "follower first. To follow beside it, run `tallyhost source forget {1} {2}`, and give --copy-again once",
               printable(follower.name()), follower.table().name(), load::shell_word(follower.name()));
-}
-
-// False if its table is still locked at `end`. Each wait is too short to make another the victim of a deadlock.
-Result<bool> empty_publication(PgConnection& connection, const std::string& name, Clock::time_point end) {
-  const std::string literal = TH_TRY(connection.literal(name));
-  const auto list = [&] {
-    return connection.run(
-        "SELECT prrelid::regclass FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE "
-        "quote_ident(pubname) = {} ORDER BY prrelid",
-        literal);
-  };
-  while (true) {
-    const auto tables = TH_TRY(list());
-    if (tables.empty()) return true;
-    const auto removed = connection.run("SET LOCAL lock_timeout = '50ms'; ALTER PUBLICATION {} DROP TABLE ONLY {}",
-                                        name, tables[0].at(0));
-    if (removed || TH_TRY(list()) != tables) continue;  // The table may have been renamed or dropped.
-    if (removed.error().reason != kPgLocked) return std::unexpected(removed.error());
-    if (Clock::now() >= end) return false;
-    pause_for(50ms);
-  }
-}
-
-// False if a write that is under way now may still be so at `end`. Only some roles see that a transaction is idle.
-Result<bool> await_writes(PgConnection& connection, Clock::time_point end) {
-  constexpr std::string_view kWrites =
-      "pg_locks JOIN pg_stat_activity USING (pid) JOIN pg_class c ON c.oid = relation WHERE mode = 'RowExclusiveLock' "
-      "AND relkind IN ('r', 'p') AND datname = current_database() AND starts_with(state, 'idle') IS NOT TRUE";
-  for (const auto& row : TH_TRY(connection.run("SELECT DISTINCT virtualtransaction FROM {}", kWrites))) {
-    for (; TH_TRY(connection.has_row("{} AND virtualtransaction = '{}'", kWrites, row.at(0))); pause_for(50ms))
-      if (Clock::now() >= end) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -99,41 +69,39 @@ Result<bool> PgSlots::has_room() const {
   return connection_->has_row("pg_replication_slots HAVING count(*) < current_setting('max_replication_slots')::int");
 }
 
-// From version 18 on, PostgreSQL refuses to update a table whose identity has a generated column that is not published.
-//
-// CREATE INDEX CONCURRENTLY holds the lock that this needs, and waits for older snapshots, such as this one's. Each
-// wait looks for a deadlock once, after deadlock_timeout, and its finder fails. So ours lasts beyond its own look,
-// which also cancels an autovacuum, but not until that of any later wait.
-Result<> PgSlots::publish(const PgTable& table, const std::string& name) const {
-  TH_TRY(table.check_publishable(*connection_));
-  const bool has_option = connection_->server_version() >= 180'000;
-  while (true) {
-    const auto made = connection_->run(
-        "SELECT set_config('lock_timeout', (setting::int8 * 3 / 2)::text, true) FROM pg_settings WHERE name = "
-        "'deadlock_timeout'; CREATE PUBLICATION {} FOR TABLE ONLY {} WITH (publish_via_partition_root{})",
-        name, table.name, has_option ? ", publish_generated_columns = stored" : "");
-    if (made) return {};
-    if (made.error().reason == kPgLocked) continue;
-    if (made.error().retryable()) return std::unexpected(made.error());
-    return fail(made.error().code, "postgres", "{}; or name a publication of the table with --publication",
-                made.error().detail);
-  }
+Result<PgConnection::Rows> PgSlots::list(std::string_view column, std::string_view from,
+                                         const std::string& kept) const {
+  return connection_->run("SELECT quote_ident({0}) FROM {1} WHERE starts_with({0}, '{2}') AND {0} <> '{3}'", column,
+                          from, prefix_, kept);
 }
 
-Result<> PgSlots::drop_others(const std::string& kept) const {
-  const auto list = [&](std::string_view column, std::string_view from) {
-    return connection_->run("SELECT quote_ident({0}) FROM {1} WHERE starts_with({0}, '{2}') AND {0} <> '{3}'", column,
-                            from, prefix_, kept);
-  };
-  for (const auto& row : TH_TRY(list("slot_name", "pg_replication_slots")))
+Result<> PgSlots::drop_slots(const std::string& kept) const {
+  for (const auto& row : TH_TRY(list("slot_name", "pg_replication_slots", kept)))
     std::ignore = TH_TRY(connection_->run("DROP_REPLICATION_SLOT {} WAIT", row.at(0)));
-  // An update lists its table's publications and then looks each up, and fails if one has gone between the two. So a
-  // publication outlasts every write that may have listed it. Rather than hold up the stream, it stays for later.
-  const Clock::time_point end = kept.empty() ? Clock::time_point::max() : Clock::now() + kLongestWaitToUnpublish;
-  for (const auto& row : TH_TRY(list("pubname", "pg_publication"))) {
-    if (TH_TRY(empty_publication(*connection_, row.at(0), end)) && TH_TRY(await_writes(*connection_, end)))
-      std::ignore = TH_TRY(connection_->run("DROP PUBLICATION IF EXISTS {}", row.at(0)));
-  }
+  return {};
+}
+
+Result<std::vector<std::string>> PgSlots::drop_publications(const std::string& kept, std::uint32_t table,
+                                                            Duration patience) const {
+  const Clock::time_point end = Clock::now() + patience;
+  std::vector<std::string> left;
+  for (const auto& row : TH_TRY(list("pubname", "pg_publication", kept)))
+    if (!TH_TRY(drop_publication(*connection_, row.at(0), table, end))) left.push_back(row.at(0));
+  return left;
+}
+
+Result<> PgSlots::drop_others(const std::string& kept, std::uint32_t table) const {
+  TH_TRY(drop_slots(kept));
+  for (const std::string& name : TH_TRY(drop_publications(kept, table, kLongestWaitToUnpublish)))
+    fmt::print(stderr, "The publication {} stays until the next start or copy.\n", name);
+  return {};
+}
+
+Result<> PgSlots::drop_all(std::uint32_t table) const {
+  TH_TRY(drop_slots());
+  for (const std::string& name : TH_TRY(drop_publications("", table, kLongestWaitAtTheEnd)))
+    fmt::print(stderr, "The slot is gone, but its publication stays. In a quiet moment, run: DROP PUBLICATION {}\n",
+               name);
   return {};
 }
 

@@ -20,12 +20,18 @@ class PgSlots {
   Result<std::optional<Lsn>> start_of(const std::string& slot) const;
   // Whether the server has room for one more.
   Result<bool> has_room() const;
-  Result<> publish(const PgTable& table, const std::string& name) const;
-  // Drops all but the slot and the publication of this name.
-  Result<> drop_others(const std::string& kept) const;
+  // All but that of this name.
+  Result<> drop_slots(const std::string& kept = "") const;
+  // These two drop the publications too. One stays if this table, or another of its own, is locked or written for long.
+  Result<> drop_others(const std::string& kept, std::uint32_t table) const;
+  Result<> drop_all(std::uint32_t table) const;
 
  private:
   PgSlots(PgConnection& connection, std::string prefix) : connection_(&connection), prefix_(std::move(prefix)) {}
+  Result<PgConnection::Rows> list(std::string_view column, std::string_view from, const std::string& kept) const;
+  // Gives those that stay.
+  Result<std::vector<std::string>> drop_publications(const std::string& kept, std::uint32_t table,
+                                                     Duration patience) const;
 
   PgConnection* connection_;
   std::string prefix_;

@@ -90,8 +90,9 @@ Result<> PgStream::take(const pg::Begin& begin) {
 }
 
 Result<> PgStream::take(const pg::Commit& commit) {
+  // A connection that breaks meanwhile must not cut the transaction. The next reading notices that.
+  TH_TRY(sink_.end_transaction([this] { std::ignore = report(/*at_once=*/false); }));
   transaction_.reset();
-  sink_.end_transaction();
   pass(received_ = commit.end);
   return {};
 }
@@ -102,8 +103,7 @@ void PgStream::pass(Lsn lsn) {
 }
 
 Result<> PgStream::take(pg::Relation relation) {
-  for (pg::Relation::Column& column : relation.columns)
-    if (encoding_.changes(column.name)) column.name = TH_TRY(encoding_.to_utf8(column.name)).value_or("");
+  TH_TRY(encoding_.convert_names(relation));
   described_.push_back(std::move(relation));
   return {};
 }

@@ -70,10 +70,6 @@ Result<> judge_new_part(const PgLook& now, const PgLook::Part& part) {
   return {};
 }
 
-std::unexpected<Error> partition_gone(const PgLook& now) {
-  return broken_off("a partition of {} has been dropped or detached", now.name);
-}
-
 }  // namespace
 
 PgCatalogHash PgCatalogHash::of(const PgLook& look, const Schema& schema, const PgColumns& columns) {
@@ -83,7 +79,7 @@ PgCatalogHash PgCatalogHash::of(const PgLook& look, const Schema& schema, const 
                      .publication_hash = checksum(look.publication),
                      .parts = static_cast<std::uint32_t>(look.parts.size()),
                      .ids_hash = hash_of(look.parts, &PgLook::Part::id),
-                     .links_hash = hash_of(look.parts, &PgLook::Part::link),
+                     .links_hash = hash_of_links(look),
                      .files_hash = hash_of(look.parts, &PgLook::Part::file)};
   for (const std::optional<PgLook::Column>& column : columns.theirs)
     if (column) hash.columns_hash += checksum(column->versions, column->number);
@@ -108,7 +104,8 @@ Result<> judge_columns(const PgCatalogHash& last, const PgLook& now, const Schem
 Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema) {
   const Result<> columns = judge_columns(before, now, schema);
   const KnownParts known(before, now);
-  if (known.one_has_gone && (columns || columns.error().reason == kNeedsCopy)) return partition_gone(now);
+  if (known.one_has_gone && (columns || columns.error().reason == kNeedsCopy))
+    return needs_copy("a partition of {} has been dropped or detached", now.name);
   TH_TRY(columns);
   if (known.one_has_another_file || known.one_is_attached_again)
     return needs_copy("{} or a partition has been truncated, written anew or attached again", now.name);
@@ -116,13 +113,18 @@ Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema
   return {};
 }
 
+bool has_lost_partition(const PgCatalogHash& before, const PgLook& now) { return KnownParts(before, now).one_has_gone; }
+
+std::uint64_t hash_of_links(const PgLook& look) { return hash_of(look.parts, &PgLook::Part::link); }
+
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now) {
   const KnownParts known(before, now);
-  return now.is_partitioned && (known.one_has_another_file || known.one_is_attached_again ||
+  return now.is_partitioned && (known.one_has_gone || known.one_has_another_file || known.one_is_attached_again ||
                                 std::ranges::any_of(new_parts(before, now), has_later_file));
 }
 
 Result<> judge_rows(const PgCatalogHash& before, const PgLook& now, const PgRowSums& sums) {
+  if (has_lost_partition(before, now)) return sums.logged == sums.copied ? Result<>() : partition_gone(now);
   const std::int64_t gone = std::max<std::int64_t>(sums.logged.rows - sums.copied.rows, 0) + sums.lacked_rows;
   if (gone > 0)
     return broken_off("a partition of {} has been truncated, or emptied while it was detached: {} rows have gone",

@@ -30,6 +30,10 @@ std::unexpected<Error> broken_off(fmt::format_string<Arguments...> why, Argument
 
 inline std::unexpected<Error> gone_back() { return broken_off("PostgreSQL has gone back to an earlier state"); }
 
+inline std::unexpected<Error> partition_gone(const PgLook& now) {
+  return broken_off("a partition of {} has been dropped or detached", now.name);
+}
+
 // A look in a size that does not depend on the number of partitions. DDL changes rows without a word in the log, but
 // not without changing this.
 struct PgCatalogHash {
@@ -53,8 +57,12 @@ Result<> judge_columns(const PgCatalogHash& last, const PgLook& now, const Schem
 Result<> judge_look(const PgCatalogHash& before, const PgLook& now, const Schema& schema);
 
 // The log has no truncation of a partition, and in the catalog that looks like VACUUM FULL. So if a partition has
-// another file than it had, or has been attached again, only a count can show that a copy erases no history.
+// another file than it had, has been attached again or has gone, only a count can show that a copy erases no history.
 bool may_be_pruned(const PgCatalogHash& before, const PgLook& now);
+// Then nothing tells which of the others are new.
+bool has_lost_partition(const PgCatalogHash& before, const PgLook& now);
+// It changes whenever a partition comes or goes.
+std::uint64_t hash_of_links(const PgLook& look);
 // Those that have come since `before`.
 std::vector<PgLook::Part> new_parts(const PgCatalogHash& before, const PgLook& now);
 
@@ -65,7 +73,8 @@ struct PgRowSums {
   std::int64_t lacked_rows = 0;  // Of those that the log has put into new partitions.
 };
 // For a copy of which may_be_pruned() holds. It gives success or kSourceGap. Rows may have reached a partition while it
-// was detached, and would make up for the number of truncated ones, so then the keys must be the same too.
+// was detached, and would make up for the number of truncated ones, so then the keys must be the same too. So they must
+// if a partition has gone.
 Result<> judge_rows(const PgCatalogHash& before, const PgLook& now, const PgRowSums& sums);
 
 // The log has a change that this transaction made in this partition. The look sees the transaction.

@@ -33,6 +33,7 @@ PgLook first_look() {
   return {.snapshot = {.end = 1000},
           .table = kTable,
           .name = "t",
+          .is_partitioned = true,
           .publication = "7 500",
           .columns = {{.name = "id", .number = 1, .versions = "500"},
                       {.name = "note", .number = 2, .versions = "500"},
@@ -43,7 +44,13 @@ PgLook first_look() {
 
 std::string judged(const PgLook& before, const PgLook& now) {
   const Schema schema = table_here();
-  return verdict_of(judge_look(PgCatalogHash::of(before, schema, PgColumns::match(schema, before, {})), now, schema));
+  const auto hash = PgCatalogHash::of(before, schema, PgColumns::match(schema, before, {}));
+  std::string verdict = verdict_of(judge_look(hash, now, schema));
+  if (verdict != kNeedsCopy || !has_lost_partition(hash, now)) return verdict;
+  // Only a copy with the very same keys passes.
+  EXPECT_TRUE(may_be_pruned(hash, now) && judge_rows(hash, now, {{5, 1}, {5, 1}}));
+  EXPECT_FALSE(judge_rows(hash, now, {{5, 1}, {9, 2}}));
+  return verdict_of(judge_rows(hash, now, {{5, 1}, {5, 2}}));
 }
 
 TEST(PgVerdicts, OfALook) {

@@ -148,7 +148,7 @@ class Postgres {
   // A verdict may end the following for good. So a batch that an earlier follower may have stored in some partitions is
   // completed first, if that can be done.
   Result<> stream(const PgSession& session, PgMirror& mirror) {
-    TH_TRY(session.slots.drop_others(mirror.slot));
+    TH_TRY(session.slots.drop_others(mirror.slot, session.table.id));
     const auto watch_to = [&](PgWatch::Aim aim) {
       return PgWatch::open(options_.place, session.table, follower_.table().schema(), mirror, aim);
     };
@@ -212,14 +212,24 @@ Result<> complete_transactions(Follower& follower, std::uint64_t feed) {
   return Postgres(follower, reading, table, feed, TH_TRY(Client::open(follower.options().client))).complete();
 }
 
-// If the last batch cannot be completed, each partition still has a state that the source had, unless that batch was
-// a part of a larger transaction.
+// For a follower that cannot go on. It fails only if another try may do better.
+Result<> hide_cut_batch(Follower& follower) {
+  if (is_whole(follower).value_or(true)) return {};
+  const Result<bool> is_hidden = follower.hide_cut_batch();
+  if (is_hidden.value_or(false)) {
+    fmt::print(stderr, "Table {} has a part of a transaction, so calls get 503 until it has the rest or a new copy.\n",
+               follower.table().name());
+  }
+  return !is_hidden && is_hidden.error().retryable() ? std::unexpected(is_hidden.error()) : Result<>();
+}
+
 Result<> end_source(const Options& options, PgConnection& connection) {
   Follower follower = TH_TRY(Follower::open(options, TH_TRY(find_source_to_end(options, connection))));
   const std::uint64_t feed = TH_TRY(feed_id_of(follower));
   if (!follower.is_closed()) TH_TRY(follower.fence_predecessors());
   const Result<> completed = complete_transactions(follower, feed);
   if (!completed && completed.error().retryable()) return completed;
+  if (!completed) TH_TRY(hide_cut_batch(follower));
   if (!completed && follower.has_mirror() && !follower.state().sent.empty()) {
     const std::string& detail = completed.error().detail;
     const std::string cause = printable(detail.substr(0, detail.find(kMayHoldMore)));
@@ -228,7 +238,7 @@ Result<> end_source(const Options& options, PgConnection& connection) {
                 "--copy-again first. To serve that part as it is, run: tallyhost source forget {0} {2}",
                 options.table, cause, load::shell_word(follower.name()));
   }
-  TH_TRY(TH_TRY(PgSlots::claim(follower, connection, feed)).drop_others(""));
+  TH_TRY(TH_TRY(PgSlots::claim(follower, connection, feed)).drop_all(TH_TRY(PgNote::of(follower.state())).table));
   return follower.end();
 }
 
@@ -252,14 +262,15 @@ Result<> complete_dropped(const Options& options, PgConnection& connection) {
     const PgNote note = TH_TRY(PgNote::of(follower.state()));
     const std::string slot = TH_TRY(connection.literal(TH_TRY(note.read_feed()).slot()));
     // A wrong URL must not stop a follower that runs.
+    if (TH_TRY(connection.has_row("pg_class WHERE oid = {}", note.table))) return {};
     if (!TH_TRY(
-            connection.has_row("pg_replication_slots WHERE database = current_database() AND slot_name = {} AND NOT "
-                               "EXISTS (SELECT FROM pg_class WHERE oid = {})",
-                               slot, note.table)))
+            connection.has_row("pg_replication_slots WHERE database = current_database() AND slot_name = {}", slot)) &&
+        !TH_TRY(follower.find_cut_batch()))
       return {};
     TH_TRY(follower.fence_predecessors());
     follower.begin_finishing();
-    return complete_transactions(follower, TH_TRY(feed_id_of(follower)));
+    const Result<> whole = complete_transactions(follower, TH_TRY(feed_id_of(follower)));
+    return whole || whole.error().retryable() ? whole : hide_cut_batch(follower);
   }();
   return !completed && completed.error().retryable() ? completed : Result<>();
 }
@@ -280,7 +291,10 @@ Result<> start(const Options& options) {
   follower.begin_with_a_copy();
   const std::uint64_t feed = TH_TRY(feed_id_of(follower));
   Postgres postgres(follower, reading, source.table.id, feed, TH_TRY(Client::open(options.client)));
-  TH_TRY(follower.keep_trying([&postgres] { return postgres.run(); }));
+  if (const Result<> ended = follower.keep_trying([&postgres] { return postgres.run(); }); !ended) {
+    TH_TRY(hide_cut_batch(follower));
+    return ended;
+  }
   return follower.state().sent.empty() || follower.owes_copy() ? Result<>() : finish(follower, feed);
 }
 

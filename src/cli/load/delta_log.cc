@@ -176,13 +176,14 @@ class Replay {
 // The files to read, by version. A checkpoint is V.checkpoint.parquet, V.checkpoint.UUID.json or .parquet, or all of
 // V.checkpoint.PART.PARTS.parquet.
 struct Listing {
-  explicit Listing(const std::vector<std::string>& names) {
+  Listing(const std::vector<std::string>& names, std::uint64_t most_version) {
     std::map<std::pair<std::uint64_t, std::uint64_t>, std::vector<std::string>> checkpoints;
     for (const std::string& name : names) {
       const std::vector<std::string> words = absl::StrSplit(name, '.');
       std::uint64_t version = 0;
       std::uint64_t parts = 1;
       if (!absl::SimpleAtoi(words[0], &version) || (words.back() != "json" && words.back() != "parquet")) continue;
+      if (version > most_version) continue;
       if (words.size() == 2 && words[1] == "json") versions[version] = {name};
       if (words.size() > 2 && words[1] == "checkpoint" && (words.size() < 5 || absl::SimpleAtoi(words[3], &parts)))
         checkpoints[{version, parts}].push_back(name);
@@ -236,9 +237,9 @@ Result<std::vector<std::string>> names_in_log(const std::string& folder) {
 
 }  // namespace
 
-Result<DeltaSnapshot> DeltaSnapshot::read(const std::string& root) {
+Result<DeltaSnapshot> DeltaSnapshot::read(const std::string& root, std::uint64_t most_version) {
   const std::string folder = root + "/_delta_log";
-  const Listing listing(TH_TRY(names_in_log(folder)));
+  const Listing listing(TH_TRY(names_in_log(folder)), most_version);
   if (listing.versions.empty()) return fail(Code::bad_request, "lake_table", "the Delta table {} has no commit", root);
   Replay replay;
   std::uint64_t next = listing.first_version;

@@ -13,11 +13,11 @@ namespace th::load {
 // By their paths from the table's root, with their partition values.
 using DeltaFiles = std::map<std::string, FolderValues>;
 
-// A Delta table at its latest version.
+// A Delta table at one version.
 struct DeltaSnapshot {
   // Reads the latest whole checkpoint, and the commits after it. Where S3 forbids a listing, they are sought by name.
   // It refuses a table whose rows are not simply those of its files, as with deletion vectors.
-  static Result<DeltaSnapshot> read(const std::string& root);
+  static Result<DeltaSnapshot> read(const std::string& root, std::uint64_t most_version = UINT64_MAX);
 
   std::string root;
   std::string table_id;

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "cli/load/delta_erasures.h"
 #include "cli/load/places.h"
 #include "cli/load/progress.h"
 #include "cli/load/replacement.h"
@@ -153,7 +154,7 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   DeltaUpdate update;
   update.root_ = root;
   update.step_ = *step;
-  if (facts.held && update.is_copy()) update.erased_ = ErasedRows::stay_out;
+  if (facts.held && update.is_copy()) update.replaced_version_ = facts.held->version;
   if (*step == DeltaStep::copy && facts.lacks_commits)
     update.least_rows_ = TH_TRY(table.count_rows(client, UINT64_MAX));
   update.position_ = {snapshot.table_id, snapshot.version, TH_TRY(hash_of_commit(root, snapshot.version))};
@@ -169,7 +170,7 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
 
 Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFile& see) const {
   table.write_as(mirror_name(root_));
-  table.set_erased_rows(erased_);
+  table.set_erased_rows(replaced_version_ ? ErasedRows::stay_out : ErasedRows::come_back);
   std::vector<NamedFile> files = TH_TRY(check_files(client, table, loading_.reading, paths_));
 
   const SourceRecord begun = record_of(root_, position_, loading_, table);
@@ -177,6 +178,11 @@ Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFi
   Totals totals = TH_TRY(send(client, table, files, see));
   if (TH_TRY(table.count_rows(client, least_rows_)) < least_rows_)
     return explain(root_, false, may_have_been_restored().error());
+  if (replaced_version_) {
+    std::erase_if(files,
+                  [&](const NamedFile& one) { return !totals.files_with_unstored_rows.contains(one.file.path()); });
+    TH_TRY(check_left_out_rows(client, table, loading_.reading, *replaced_version_, files));
+  }
   DeltaPosition whole = position_;
   whole.base = whole.version;
   const SourceRecord ended = record_of(root_, whole, loading_, table);

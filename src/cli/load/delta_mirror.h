@@ -29,9 +29,9 @@ class DeltaUpdate {
 
   std::string root_;
   Loading loading_;
-  std::vector<std::string> paths_;  // To send.
-  ErasedRows erased_ = ErasedRows::come_back;
-  std::uint64_t least_rows_ = 0;  // A copy with fewer may erase what only the mirror has.
+  std::vector<std::string> paths_;                 // To send.
+  std::optional<std::uint64_t> replaced_version_;  // By a copy that nobody has asked for.
+  std::uint64_t least_rows_ = 0;                   // A copy with fewer may erase what only the mirror has.
   DeltaStep step_ = DeltaStep::copy;
   std::optional<SourceRecord> record_;  // Of the position before. A stage has none.
   DeltaPosition position_;              // While the files are sent.

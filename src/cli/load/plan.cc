@@ -65,6 +65,12 @@ class Planner {
         if (choices_.resend && record.facts->unstored_hash == LoadFacts::kShiftedRows)
           return refuse("the table now takes rows of it that were rejected, so the others would be stored twice. {0}",
                         correction());
+        if (record.facts->skipped && !choices_.follows && (choices_.resend || choices_.on_conflict != "skip")) {
+          return refuse(
+              "it was loaded with --on-conflict=skip or fill while the table had a key, so some of its first {0} rows "
+              "may never have been stored. To go on without those, give --on-conflict=skip. {1}",
+              record.adopted_rows, correction());
+        }
         return choices_.resend ? Plan{load_again, record.adopted_rows} : Plan{load_rest, record.position};
       case other_options:
         return refuse(

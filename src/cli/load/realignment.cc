@@ -31,11 +31,11 @@ Result<SourceRecord> realigned(const CheckedFile& file, SourceRecord record, boo
   } else if (run->rows != record.rows) {
     record.ticket.generation = random_generation();
   }
-  if (record.has_only_bytes() && !record.numbers_rows() && !record.bytes.end) {
-    // It has only now got keys, and with them the need to note the values of its folders.
+  if (record.has_only_bytes() && !record.numbers_rows()) {
+    // A new schema may have begun or ended the need to note the values of its folders, by its key or its columns.
     SourceRecord now;
     file.describe(now);
-    record.bytes.end = now.bytes.end;
+    if (!record.bytes.end || !now.bytes.end) record.bytes.end = now.bytes.end;
   }
   record.position = is_finished ? run->rows : std::min(record.position, run->rows);
   record.rows = run->rows;

@@ -3,6 +3,7 @@
 #include <absl/time/clock.h>
 
 #include <future>
+#include <thread>
 
 #include "cli/cluster_view.h"
 #include "cli/export/copier.h"
@@ -85,6 +86,26 @@ Result<RowSums> sum_table(const RemoteTable& table, const Condition& condition, 
   return all;
 }
 
+// Only the partitions know which rows they have beyond a record's position, and a stage starts without that.
+Result<> check_settled(Client& client, const RemoteTable& table, SourceRecord record) {
+  const auto refuse = [&](std::string_view state, std::string_view remedy) {
+    return fail(Code::conflict, "unfinished_source",
+                "{0} {1}, and a refill would forget which of its rows are stored. {2} and export the table again, or "
+                "run `tallyhost source forget {3} {0}` if it will not be read again. Nothing was changed",
+                shell_word(record.name), state, remedy, table.name());
+  };
+  if (record.position < record.rows && !record.copy_of)
+    return refuse("has been loaded only in part", "Finish that load or delete its rows,");
+  // A running follower saves its position in a moment.
+  for (int tries = 1; record.feed && TH_TRY(table.is_ahead_of(client, record)); ++tries) {
+    if (tries == kMostAttempts) return refuse("has lost its follower amid a batch", "Run that, stop it with SIGTERM");
+    std::this_thread::sleep_for(100ms);
+    const SourceRecords now = TH_TRY(table.find_sources(client, {&record.name, 1}));
+    record = now.empty() ? SourceRecord() : now.front();
+  }
+  return {};
+}
+
 // Whether a file's rows get the same hashes. See RowHasher.
 bool hashes_alike(const Schema& before, const Schema& after) {
   const auto is_alike = [](const Column& one, const Column& other) { return one.id == other.id && !one.is_hole(); };
@@ -104,9 +125,14 @@ SourceRecord under_schema(SourceRecord record, const Schema& before, const Schem
   return record;
 }
 
-// A pipe is never read again, so only the export can give the new hash of its first row. They are by its digest.
-Result<> rehash_first_rows(const Schema& schema, const std::string& folder,
-                           const std::map<std::int64_t, SourceRecord*>& pipes) {
+struct Pipe {
+  SourceRecord* record = nullptr;
+  std::uint64_t first_position = UINT64_MAX;  // Of its rows in the export.
+};
+
+// A pipe is never read again, so only the export can give a new hash: that of the first of its rows that is left. They
+// are by their ids.
+Result<> rehash_first_rows(const Schema& schema, const std::string& folder, std::map<std::uint64_t, Pipe>& pipes) {
   const auto numbering = numbering_columns(schema);
   if (!numbering || pipes.empty()) return {};
   RowHasher hasher(schema, kMaxColumns);
@@ -118,13 +144,17 @@ Result<> rehash_first_rows(const Schema& schema, const std::string& folder,
     if (!file) return std::unexpected(file.error());
     TH_TRY(file->visit(0, file->rows(), [&](ReadRow row) {
       const auto* const digest = std::get_if<std::int64_t>(&row.values[numbering->digest]);
-      const auto pipe = digest != nullptr ? pipes.find(*digest) : pipes.end();
-      if (pipe == pipes.end()) return;
+      const auto* const number = std::get_if<std::int64_t>(&row.values[numbering->row]);
+      if (digest == nullptr || number == nullptr) return;
+      const auto position = static_cast<std::uint64_t>(*number);
+      const auto pipe = pipes.find(source_id_of(*digest, position));
+      if (pipe == pipes.end() || position > pipe->second.first_position) return;
+      pipe->second.first_position = position;
       piped.assign(row.as_read.begin(), row.as_read.end());
       piped[numbering->row] = piped[numbering->digest] = Value();
       row.as_read = piped;
       row.numbered = true;
-      pipe->second->first_row = hasher.hash_alone(row);
+      pipe->second.record->first_row = hasher.hash_alone(row);
     }));
   }
   return {};
@@ -163,6 +193,8 @@ Result<std::optional<Refill>> Refill::find(Client& client, const RemoteTable& ta
 }
 
 Result<> Refill::check_unchanged(Client& client, const Loading& loading) const {
+  for (SourceRecord& record : TH_TRY(table_.all_sources(client)))
+    TH_TRY(check_settled(client, table_, std::move(record)));
   const auto partitions = static_cast<std::uint32_t>(TH_TRY(view_cluster(client, kPatience)).partitions);
   for (const auto& [folder, condition, sums] : exports_) {
     const RowSums stored = TH_TRY(sum_table(table_, condition, sums.without_rows(), partitions, loading));
@@ -178,11 +210,11 @@ Result<> Refill::carry_records(Client& client, const RemoteTable& stage) const {
     if (!loaded.contains(record.name) && record.name != kAdoptionMark)
       changes.push_back({.wanted = under_schema(std::move(record), table_.schema(), stage.schema())});
   }
-  std::map<std::int64_t, SourceRecord*> pipes;
+  std::map<std::uint64_t, Pipe> pipes;
   for (SourceChange& change : changes) {
     SourceRecord& record = change.wanted.value();
     if (record.numbers_rows() && record.has_only_bytes() && record.name.starts_with(kPipePrefix))
-      pipes[digest_of(record.ticket.id, 1)] = &record;
+      pipes[record.ticket.id] = {&record};
   }
   for (const Export& one : exports_) TH_TRY(rehash_first_rows(stage.schema(), one.folder, pipes));
   return stage.change_sources(client, changes);

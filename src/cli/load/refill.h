@@ -14,7 +14,7 @@ class Refill {
   static Result<std::optional<Refill>> find(Client& client, const RemoteTable& table,
                                             std::span<const std::string> paths);
 
-  // For a table that has a stage. It reads all rows.
+  // For a table that has a stage. It reads all rows, and refuses a source that is stored beyond its record.
   Result<> check_unchanged(Client& client, const Loading& loading) const;
   // For a stage that has been filled.
   Result<> carry_records(Client& client, const RemoteTable& stage) const;

@@ -174,6 +174,16 @@ Result<ChangesOutcome> RemoteTable::apply(Client& client, const FeedRequest& req
   return ask<ChangesOutcome>(client, "changes", encode(request), /*patience=*/35s);
 }
 
+Result<bool> RemoteTable::is_ahead_of(Client& client, const SourceRecord& source) const {
+  FeedState state = source.feed.value_or(FeedState());
+  FeedRequest request{{hash_of_source_name(source.name), source.ticket, {.era = state.era}}, stored_columns_};
+  request.cut_step.set(level_, CutStep::ask);
+  if (state.positions.empty() || request.cut_step.is_left_out()) return false;
+  const std::vector<FeedPosition> applied = *TH_TRY(apply(client, request)).applied;
+  state.positions.resize(applied.size());
+  return !std::ranges::equal(applied, state.positions, std::less_equal());
+}
+
 TakeFeed RemoteTable::next_take(const std::string& source, SourceTicket last) const {
   const std::int64_t now_us = absl::ToUnixMicros(absl::Now());
   return {source, {last.id, std::max<std::uint64_t>(last.generation + 1, losses_ != 0 ? now_us : 0)}, now_us};

@@ -74,12 +74,14 @@ class RemoteTable {
   Result<bool> has_rows(Client& client) const;
   // Likewise. It stops counting once it has enough.
   Result<std::uint64_t> count_rows(Client& client, std::uint64_t enough) const;
-  // For a mirror without a key: whether a client has deleted a row of it since its copy, and since level 4 began.
+  // For a mirror: whether a client has deleted a row of it since level 4 began. Without a key, also since its copy.
   Result<bool> has_erased_rows(Client& client) const;
   // See Turn.
   Result<std::uint64_t> draw_turn(Client& client, bool raises) const;
 
   Result<ChangesOutcome> apply(Client& client, const FeedRequest& request) const;
+  // Whether a partition has applied changes beyond the positions in the feed's record. Before level 4 none says so.
+  Result<bool> is_ahead_of(Client& client, const SourceRecord& source) const;
   // For a feed that is about to be forgotten. Once this has passed, no partition takes a batch that is still under way.
   // None refuses reads for its half of a transaction or a copy either. The record gets the next ticket.
   Result<> fence_feed(Client& client, SourceRecord& source) const;

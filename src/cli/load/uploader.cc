@@ -75,6 +75,8 @@ Totals Uploader::totals() const {
 void Uploader::count(const Upload& upload, const Answer& answer) {
   for (const auto& [name, count] : answer.counts) totals_.counts[name] += count;
   if (answer.counts.contains("skipped")) totals_.files_with_skips.insert(upload.file);
+  const auto has = [&answer](const char* name) { return answer.counts.contains(name) && answer.counts.at(name) > 0; };
+  if (has("stale") || has("duplicates")) totals_.files_with_unstored_rows.insert(upload.file);
   for (const std::string& row : answer.tied) {
     if (totals_.tied.size() < kMostNamedTies)
       totals_.tied.push_back(explain(upload.file, upload.parquet, {.detail = row}).error().detail);

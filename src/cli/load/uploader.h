@@ -34,7 +34,8 @@ struct Upload {
 struct Totals {
   Counts counts;
   std::set<std::string> files_with_skips;
-  std::vector<std::string> tied;  // The first few, with their files.
+  std::set<std::string> files_with_unstored_rows;  // Stale ones, or those of a repeated request.
+  std::vector<std::string> tied;                   // The first few, with their files.
   double share = 0;
 };
 

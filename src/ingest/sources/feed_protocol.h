@@ -15,6 +15,7 @@ struct FeedRequest {
   Since<2, bool> spares_other_rows;  // Like the first,
   Since<2, WatchStep> watch_step;    // and so is this.
   Since<3, TransactionStep> transaction_step;
+  Since<4, CutStep> cut_step;
 
   // With no state to save and no change, it takes its ticket to every partition.
   bool only_fences() const { return advance.state.saves == 0 && batch.changes.empty(); }

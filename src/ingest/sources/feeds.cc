@@ -57,11 +57,13 @@ ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const S
   share.whole_through.set(catalog.level, last_commit_of(request));
   share.erased.set(catalog.level, erased_rows_of(table, sender));
   share.unconfirmed_version.set(catalog.level, table.version);
+  share.cut_step.set(catalog.level, *request.cut_step);
   return share;
 }
 
-Result<std::vector<Proposal>> split_batch(const Schema& schema, std::uint32_t partitions, const FeedRequest& request,
-                                          const ApplyChanges& empty) {
+Result<std::vector<Proposal>> split_batch(const Catalog& catalog, const Schema& schema, const FeedRequest& request,
+                                          ApplyChanges empty) {
+  const std::uint32_t partitions = catalog.partitions;
   struct Share {
     explicit Share(const Schema& of) : rows(of) {}
 
@@ -69,7 +71,7 @@ Result<std::vector<Proposal>> split_batch(const Schema& schema, std::uint32_t pa
     std::vector<RowChange> changes;
   };
   std::map<PartitionId, Share> shares;
-  if (request.only_fences() || *request.copy_step == CopyStep::end ||
+  if (request.only_fences() || *request.copy_step == CopyStep::end || *request.cut_step != CutStep::none ||
       *request.transaction_step == TransactionStep::ends) {
     for (PartitionId each(0); each.value < partitions; ++each.value) shares.try_emplace(each, schema);
   }
@@ -83,6 +85,10 @@ Result<std::vector<Proposal>> split_batch(const Schema& schema, std::uint32_t pa
     Share& share = shares.try_emplace(partition_of_key(row[key], partitions), schema).first->second;
     share.changes.push_back(change);
     share.rows.append(row);
+  }
+  if (const auto& before = request.advance.state.positions; before.size() == 1 && !request.batch.changes.empty()) {
+    empty.share_of.set(catalog.level, {request.batch.changes.back().position, before.front(),
+                                       static_cast<std::uint32_t>(shares.size())});
   }
   std::vector<Proposal> proposals;
   for (auto& [partition, share] : shares) {
@@ -98,17 +104,24 @@ Result<std::vector<Proposal>> split_batch(const Schema& schema, std::uint32_t pa
 
 Result<> add_outcomes(ChangesOutcome& total, std::span<const Result<Bytes>> outcomes) {
   Result<> fenced;
+  LastBatch last = *total.last_batch;
+  std::vector<FeedPosition> applied = *total.applied;
   for (const Result<Bytes>& bytes : outcomes) {
     const Result<ChangesOutcome> outcome = decode_changes(bytes);
     if (outcome) {
       add(total.counts, outcome->counts);
       for (const RowChange& change : *outcome->tied) total.name_tie(change);
+      last.add(*outcome->last_batch);
+      applied.resize(std::max(applied.size(), outcome->applied->size()));
+      std::ranges::transform(*outcome->applied, applied, applied.begin(), std::ranges::max);
     } else if (outcome.error().reason == kSourceFenced) {
       fenced = std::unexpected(outcome.error());
     } else {
       return std::unexpected(outcome.error());
     }
   }
+  total.last_batch.set(4, last);  // Both are empty unless they were asked for.
+  total.applied.set(4, std::move(applied));
   return fenced;
 }
 
@@ -130,9 +143,9 @@ Result<Feeds::Plan> Feeds::Plan::make(const Catalog& catalog, TableId id, Sender
     TH_TRY(check_writer(catalog, *name, *table, sender));
     losses = catalog.losses();
   }
-  return Plan{use_sources(catalog.level, id, catalog.partitions, request.advance, {}, losses),
-              TH_TRY(split_batch(table->schema, catalog.partitions, request,
-                                 empty_share(catalog, *table, sender, request, keep)))};
+  return Plan{
+      use_sources(catalog.level, id, catalog.partitions, request.advance, {}, losses),
+      TH_TRY(split_batch(catalog, table->schema, request, empty_share(catalog, *table, sender, request, keep)))};
 }
 
 void Feeds::apply(TableId table, std::optional<std::uint64_t> version, const Sender& sender, Bytes body,

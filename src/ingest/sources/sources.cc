@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/staging.h"
+#include "ingest/formats/row_numbers.h"
 #include "ingest/read/stored_rows.h"
 #include "ingest/sources/row_run.h"
 #include "ingest/write/stage_guard.h"
@@ -161,7 +162,12 @@ std::optional<PartitionId> Sources::after(PartitionId partition) const {
 }
 
 void Sources::ask_erased(TableId table, PartitionId partition, Instant deadline, Done<Swept> done) {
-  const Proposal ask{group_of(partition), encode(PartitionCommand(AskErased{table}))};
+  const std::shared_ptr<const Catalog> catalog = cluster_.catalog();
+  AskErased question{table};
+  if (const TableInfo* const info = catalog->find_table(table).second;
+      info != nullptr && !numbering_columns(info->schema))
+    question.first_generation.set(catalog->level, info->first_generation());
+  const Proposal ask{group_of(partition), encode(PartitionCommand(question))};
   cluster_.proposer().submit({ask}, deadline,
                              [next = after(partition), done = std::move(done)](const auto& outcomes) mutable {
                                done([&]() -> Result<Swept> {
