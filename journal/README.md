@@ -124,7 +124,8 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [sql-for-tools.md](sql-for-tools.md) | PostgreSQL's catalog, dependent subqueries, distinct counts in a shuffle, and a query's reuse | Current, but for [speed](sql-speed.md) |
 | [sql-zeros.md](sql-zeros.md) | keeping the sign of a float's zero, and the long comparison with DuckDB | Current |
 | [sql-speed.md](sql-speed.md) | a risk team's SQL beside DuckDB, and the first rows of a table | Current |
-| [travelling-quotients.md](travelling-quotients.md) | quotients that stay exact as keys and columns | Current |
+| [travelling-quotients.md](travelling-quotients.md) | quotients that stay exact as keys and columns | Current, but for [sums](sums-of-quotients.md) |
+| [sums-of-quotients.md](sums-of-quotients.md) | sums by divisor, and fractions that carry their error | Current |
 | [types-of-statements.md](types-of-statements.md) | types that go by types, and never by values | Current |
 | [exact-quotients.md](exact-quotients.md) | rounding and comparing a quotient by its exact value | Current |
 | [input-formats.md](input-formats.md) | one parser that stores the exact value or refuses | Current |

@@ -36,14 +36,10 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 ## Open
 
-- [An array forgets the hours of an interval](array-forgets-the-hours-of-an-interval.md)
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
 - [Frequent deletes keep a replacement from ever ending](deletes-keep-a-replacement-from-ending.md)
-- [The functions in pg_type have no numbers](functions-of-types-have-no-numbers.md)
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
-- [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
-- [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
 - [A gateway was ready before it had its groups back](ready-before-its-groups.md)
 - [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A rolling restart of busy hosts misses calls](rolling-restart-misses-calls.md)
@@ -54,12 +50,11 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 ## Fixed in part
 
+- [An array forgets the hours of an interval](array-forgets-the-hours-of-an-interval.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A call that ended its node was passed to the next, until its deadline](call-ends-its-coordinators-in-turn.md)
-- [CASE did not guard a division within a subquery](case-does-not-guard-a-subquery.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [A restored cluster took its original's slot in PostgreSQL](drill-takes-the-originals-slot.md)
-- [A percentile of quotients, and a top by their extreme, go by floats](floats-of-quotients-that-remain.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [Deleting a large key on a tight disk stops its partition](large-delete-on-a-tight-disk-stops-its-partition.md)
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)
@@ -69,6 +64,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)
 - [A restarted connector took a mirror through earlier states](replayed-log-takes-a-mirror-back.md)
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
+- [A sum of quotients was one of floats, and a recursion rounded its quotients](sum-of-quotients-is-a-float.md)
 - [A new row with a once deleted key was left out after `TRUNCATE`](truncated-source-lacks-a-deleted-key.md)
 
 ## Limits
@@ -166,6 +162,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Calls fail for as long as two zones are cut from each other, though both reach the third](calls-fail-beside-a-cut-between-zones.md)
 - [After a deploy that got 503, calls went back and forth between versions](calls-swing-between-versions.md)
 - [A rescue that did nothing ends the tokens](cancelled-rescue-ends-tokens.md)
+- [CASE did not guard a division within a subquery](case-does-not-guard-a-subquery.md)
 - [After the rescue from a lost majority, nodes ignored every change](catalog-frozen-after-a-rescue.md)
 - [The catalog can outgrow `message_bytes`, and a node on an empty disk then cannot rejoin](catalog-outgrows-a-message.md)
 - [A node that caught up lost the results that were published while its copy was made](catch-up-drops-a-result.md)
@@ -180,10 +177,12 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A file that followed a shorter retention is refused when it is sent again](claim-outlives-held-expiry.md)
 - [A file's claim still expires before its first row, in two cases](claim-still-expires-before-its-row.md)
 - [A wrong clock on the operator's machine lost writes at a restore](clock-of-the-backup-machine.md)
+- [`coalesce` of a key was null in a total](coalesce-of-a-key-is-null-in-a-total.md)
 - [A float16 that is too coarse for a decimal column is stored](coarse-half-float-is-stored.md)
 - [A function that passes `cpu_ms` on blocks that stay cold got `504` for ever](cold-overrun-never-gets-its-verdict.md)
 - [A column that a table gained during a load changed the digests of the later pieces](column-gained-during-a-load.md)
 - [A column named current_date gave today's date](column-named-current-date.md)
+- [`pg_attribute` was refused with about a thousand wide tables](columns-of-many-tables-pass-memory.md)
 - [`drain 010` drains node 8, a refused `drain` drains, and exit statuses mislead](commands-break-their-manual.md)
 - [Commands stay with a node that is cut off, frozen or not trusted](commands-stay-with-a-bad-node.md)
 - [A commit can rest on a new voter that still takes itself for a learner](commit-rests-on-unaware-voter.md)
@@ -193,6 +192,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A compacted Delta file that begins with one named source doubles the others](compaction-passes-for-growth.md)
 - [After a compaction or an expiry in a Delta table, the load of an appended file is refused](compaction-stops-the-daily-load.md)
 - [A compiler that was killed or had no room gave a final `400` or `500`](compilers-fault-is-final.md)
+- [A computed interval took the days of a constant beside it](computed-interval-takes-a-constants-days.md)
 - [A filter by `flag ? args.country : std::nullopt` passes no row in a reducer](conditional-filter-passes-no-row.md)
 - [Three figures of the console did not say what they left out](console-hides-what-it-leaves-out.md)
 - [The console misled about stopped followers and dead nodes](console-misleads-about-what-has-stopped.md)
@@ -361,6 +361,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A bit that flipped on its way was restored into results, rights and schemas](flipped-bit-enters-a-backup-or-restore.md)
 - [A float that a query had printed did not find its row](float-constant-misses-its-row.md)
 - [After an upgrade, a load doubles rows whose key has a round float](float-key-is-doubled-after-an-upgrade.md)
+- [A percentile of quotients, and a top by their extreme, go by floats](floats-of-quotients-that-remain.md)
 - [After a passing error of the result store, calls ran a version that had been replaced](floor-goes-back-in-a-replay.md)
 - [After one failed flush, later ones did not wait, so results were lost and erased ones stayed](flush-stops-waiting-after-a-full-disk.md)
 - [An export in `country=DE/` folders loses that column](folder-columns-are-lost.md)
@@ -404,6 +405,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A full node that has missed a move keeps a dropped table for good](full-node-keeps-a-dropped-table-after-a-move.md)
 - [A node that started on a full disk never deleted its sums](full-node-keeps-its-sums.md)
 - [A full node asks the voters that it last knew, so after a move it keeps deleted rows, or deletes its replica while another is down](full-node-polls-voters-that-have-left.md)
+- [The functions in pg_type have no numbers](functions-of-types-have-no-numbers.md)
 - [The fuzzer of commands took a hold's outcome for a fault](fuzzer-misreads-outcomes.md)
 - [A grown file without a claim is refused because another file has lost a row](gaps-of-another-file-stop-a-grown-file.md)
 - [Steady gateways get all data nodes given up when those restart together](gateways-count-as-steady.md)
@@ -580,6 +582,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
+- [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)
 - [A median of quotients over a large join was refused](median-of-quotients-over-a-join-is-refused.md)
 - [The members of a struct that derived from a measure were added to another measure](members-beside-an-inherited-measure.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
@@ -688,6 +691,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [An evenly spaced index of pandas was loaded as nulls](pandas-index-is-lost.md)
 - [A parameter had two types in one statement](parameter-has-two-types.md)
 - [A parameter lost its fraction](parameter-loses-its-fraction.md)
+- [A parameter took the type of its first neighbour](parameter-takes-its-first-neighbours-type.md)
 - [A Parquet NaN became the text `nan` in a string column](parquet-nan-becomes-text.md)
 - [Parquet floats, old dates and removed files are misread](parquet-values-are-changed.md)
 - [A `partition` that took its `Partial` by value answered zero](partial-by-value.md)
@@ -759,6 +763,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The Python client answers for another key if `params` is a text](python-takes-a-text-for-parameters.md)
 - [The Python client spent its patience on connections that the node had closed](python-tries-every-dead-connection.md)
 - [Quantiles, `TH_FIELDS` and JSON names lost values](quantiles-and-json-lose-values.md)
+- [Quartiles of few values in many groups are never found](quartiles-of-few-values-are-never-found.md)
 - [A keyed query is replayed after the right to read was taken away](query-is-replayed-without-the-right.md)
 - [After one query, a host let no long scan through while it made sums](query-keeps-a-scans-place.md)
 - [A quote in a column's name turned off the looks for a long file's later pieces](quote-in-a-name-hides-a-fork.md)
@@ -1048,6 +1053,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Two stray quotes between commas or semicolons swallow the rows between them](stray-quotes-swallow-rows.md)
 - [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
 - [A stripped module of an earlier SDK was not named for a rebuild](stripped-module-escapes-the-warning.md)
+- [A subquery could not name a key of `ROLLUP`](subquery-misses-the-keys-of-a-rollup.md)
 - [After a purge, the files of sums confirmed a guess of a filter's value](sums-confirm-a-filters-value.md)
 - [After a reboot, the survivor of a rescue takes the catalog of a lost disk, and serves nothing](survivor-takes-the-catalog-of-a-lost-disk.md)
 - [A suspended machine trusted revoked tokens after it woke](suspended-machine-keeps-its-lease.md)

@@ -1,6 +1,6 @@
 # An array forgets the hours of an interval
 
-**Status:** Open
+**Status:** Fixed for the columns of subqueries.
 
 **Found by:** the author of the fix for days and hours.
 
@@ -8,8 +8,8 @@
 
 **Cause:** An interval's cell, and its text in an array, have only its length.
 
-**Fix:** Not tried. A cell would have to hold the days apart.
+**Fix:** A subquery's column whose lengths do not tell its days gets a hidden second one, unless `DISTINCT` or a set operation compares its rows. For arrays, keys and extremes a cell would have to hold the days apart, which was not tried.
 
-**Test:** `tests/postgres/test_session_statements.py`, two expected failures.
+**Test:** `tests/postgres/test_session_statements.py`, with an expected failure for arrays.
 
-**Cost:** None.
+**Cost:** One more column, outside UTC.

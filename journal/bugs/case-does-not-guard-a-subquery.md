@@ -1,6 +1,6 @@
 # CASE did not guard a division within a subquery
 
-**Status:** Fixed, but for one form.
+**Status:** Fixed
 
 **Found by:** the author of the rule for divisions by zero.
 
@@ -10,11 +10,9 @@ Of 136 guarded statements that were put to PostgreSQL 15, the same held for `OR`
 **Cause:** A subquery runs once for all outer rows, and its conditions and aggregates fail at once. So do the keys of a join.
 
 **Fix:** The binder knows the expressions round a subquery. If that divides, the condition under which its value is used joins its `WHERE`.
-A key of a join that may fail is null in the rows that fail their own side's conditions.
+A key of a join that may fail is null in the rows that fail their own side's conditions. A subquery that names no outer column gets its guard once it has overflown, on the hosts or on the coordinator.
 
-Still refused: a subquery that names no outer column and divides by zero outside the hosts, under a guard that depends on the row and that no row passes.
-
-**Test:** `tests/query/statements/guarded_subqueries.test` and `test_case_guards_a_division_in_a_subquery`. `test_a_subquery_of_constants_that_no_row_needs_may_divide_by_zero` is expected to fail.
+**Test:** `tests/query/statements/guarded_subqueries.test`, `test_case_guards_a_division_in_a_subquery` and `test_a_subquery_of_constants_that_no_row_needs_may_divide_by_zero`.
 
 **Cost:** Such a subquery is bound once more, and may need a domain where a plain join did. Not measured.
 

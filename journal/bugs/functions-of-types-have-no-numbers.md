@@ -1,6 +1,6 @@
 # The functions in pg_type have no numbers
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the tester of public bug reports.
 
@@ -8,8 +8,8 @@
 
 **Cause:** The columns of type `regproc` are strings.
 
-**Fix:** Not tried. They would be names with numbers, as `regclass` is, and `pg_proc` would list them.
+**Fix:** They are names with numbers, as `regclass` is, and `pg_proc` lists them. Names such as `numeric_recv` had also lacked their underscore.
 
-**Test:** `tests/postgres/test_session_statements.py`, an expected failure.
+**Test:** `test_the_functions_of_a_type_have_numbers`.
 
 **Cost:** None.

@@ -1,6 +1,6 @@
 # A median beside a distinct count of many keys is refused
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the SQL tester.
 
@@ -8,8 +8,8 @@
 
 **Cause:** Beside a percentile, each distinct value becomes a group.
 
-**Fix:** Not tried. Each aggregate could be planned in its own way.
+**Fix:** Once such a plan has met a cap, the percentiles of each term are planned apart from the other aggregates, and the groups are put together on the coordinator. All parts read one snapshot, so this waits for level 4.
 
-**Test:** `tests/query/test_open_query_bugs.py`, an expected failure.
+**Test:** `tests/query/test_percentiles.py`.
 
-**Cost:** None.
+**Cost:** The scan that meets the cap, and those of each part.

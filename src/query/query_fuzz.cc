@@ -27,7 +27,7 @@ Result<std::string> answer_to(const std::string& sql, Level level) {
 }
 
 void ask(const std::string& sql) {
-  const Result<std::string> body = answer_to(sql, sql.size() % 8 == 0 ? 2 : this_release().newest);
+  const Result<std::string> body = answer_to(sql, sql.size() % 8 == 0 ? this_release().oldest : this_release().newest);
   TH_CHECK(body ? nlohmann::json::accept(*body) : body.error().code != Code::internal);
 }
 

@@ -69,15 +69,9 @@ TEST(Query, AnOverflowCountsOnlyWhereItsValueIsUsed) {
   EXPECT_EQ(answer_to("select count(*) as n from t where a * a > 0 and abs(g) < 9"), R"({"rows":[{"n":4}]})");
 }
 
-TEST(Query, QuotientsAreExactOnlyOnceNoOldHostIsLeftAndThenHaveOtherSlices) {
-  const auto at = [](Level level) {
-    return first_round("select min(round(f * 0.46 / 2, 2)) as m from t where f = 2.5 or g = 7", level);
-  };
-  EXPECT_EQ(rows_of(at(2)), R"({"rows":[{"m":0.57}]})");
-  EXPECT_EQ(rows_of(at(3)), R"({"rows":[{"m":0.58}]})");
-  EXPECT_NE(at(2)->version().native, at(3)->version().native);
-  const RowPlan earlier = decode<RowPlan>(at(2)->plan().args).value();
-  for (const Term& term : earlier.terms) EXPECT_LE(term.type.kind, Kind::unknown);
+TEST(Query, QuotientsAreExactBeforeAnUpgradeHasFinished) {
+  const auto round = first_round("select min(round(f * 0.46 / 2, 2)) as m from t where f = 2.5 or g = 7", 3);
+  EXPECT_EQ(rows_of(round), R"({"rows":[{"m":0.58}]})");
 }
 
 TEST(Query, OnlyHostsOfLevel4PackQuotients) {
@@ -196,21 +190,6 @@ TEST(Query, OldHostsGetOnlyFunctionsThatTheyKnow) {
   }
 }
 
-TEST(Query, WhatOldHostsCannotComputeWaitsForTheUpgrade) {
-  for (const char* value : {"max(upper(b))", "max(e at time zone 'Asia/Tokyo')", "max(e - e)", "stddev(c)", "stddev(g)",
-                            "max(e + interval '1 month')", "max(c::numeric)", "max(g::text)"}) {
-    const std::string sql = fmt::format("select {} from t", value);
-    EXPECT_THAT(start_sql(sql, 2).error().detail, testing::HasSubstr("until the upgrade has finished")) << sql;
-    EXPECT_TRUE(start_sql(sql).has_value()) << sql;
-  }
-  const auto is_old = [](const Round& round) {
-    EXPECT_EQ(std::ranges::count(decode<RowPlan>(round.plan().args)->terms, Op::call, &Term::op), 0);
-  };
-  const Step step =
-      start_sql("select median(g) from t where b <> lower('X') or e > now() - interval '1 year'", 2).value();
-  EXPECT_TRUE(answer(step, 1, kTestAllowance, is_old).has_value());
-}
-
 // One partition, whose only column has 0, 1000, 2000 and so on.
 class Thousands final : public ColumnSource {
  public:
@@ -282,7 +261,7 @@ TEST(Query, AParameterHasTheTypeOfItsPlace) {
 }
 
 TEST(Query, TheCatalogNeedsNoHostAndShowsOnlyWhatMayBeRead) {
-  Catalog catalog = test_catalog(/*level=*/2);
+  Catalog catalog = test_catalog(this_release().oldest);
   catalog.tables["secret"] = catalog.tables["t"];
   const auto answer_to = [&](const std::string& sql) {
     const Result<Step> step =

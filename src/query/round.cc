@@ -168,6 +168,8 @@ std::optional<Remedies> with_remedy(Remedies tried, const StagePlan& stage, cons
   if (!is_too_much(error)) return std::nullopt;
   if (stage.may_prune && !std::exchange(tried.prunes, true)) return tried;
   if (stage.may_be_windowed && !std::exchange(tried.windows_groups, true)) return tried;
+  if (stage.may_be_parted && !std::exchange(tried.parts_groups, true)) return tried;
+  if (stage.may_add_floats && !std::exchange(tried.adds_floats, true)) return tried;
   return std::nullopt;
 }
 
@@ -189,6 +191,12 @@ struct Round::Progress {
   // Being run: the statement's own, or else one that its planner has asked for.
   Tree tree;
   std::optional<QueryPlan> whole;
+
+  void forget_plan() {
+    known.clear();
+    tree = nullptr;
+    whole.reset();
+  }
 };
 
 Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
@@ -238,8 +246,7 @@ bool Round::is_crowded(const Error& error) const {
 }
 
 bool Round::has_other_plan(const Error& error) const {
-  return progress_->asked->catalog->level >= kPartitionLevel &&
-         (is_crowded(error) || with_remedy(progress_->remedies, std::get<StagePlan>(stage_->plan), error));
+  return is_crowded(error) || with_remedy(progress_->remedies, std::get<StagePlan>(stage_->plan), error);
 }
 
 Result<Step> Round::take_other_plan(const Error& error, const Allowance& allowance) const {
@@ -250,9 +257,7 @@ Result<Step> Round::take_other_plan(const Error& error, const Allowance& allowan
   } else {
     progress.remedies = with_remedy(progress.remedies, stage, error).value_or(progress.remedies);
   }
-  progress.known.clear();
-  progress.tree = nullptr;
-  progress.whole.reset();
+  progress.forget_plan();
   Work work(allowance);
   return advance(std::move(progress), work);
 }
@@ -284,7 +289,14 @@ Result<Step> Round::advance(Progress progress, Work& work) {
     }
     round.stage_ = progress.stages.first_missing(progress.tree);
     if (round.stage_) break;
-    Relation rows = TH_TRY(execute(std::exchange(progress.tree, {}), progress.stages, work));
+    Result<Relation> executed = execute(std::exchange(progress.tree, {}), progress.stages, work);
+    // It may be a subquery that no row needs.
+    if (!executed && executed.error().reason == "overflow" && !progress.whole &&
+        !std::exchange(progress.remedies.splits, true)) {
+      progress.forget_plan();
+      continue;
+    }
+    Relation rows = TH_TRY(std::move(executed));
     if (progress.whole) {
       for (const auto& column : rows.columns) TH_TRY(check_values(*column));
       if (progress.asked->question.session && (progress.asked->described || !progress.known.empty()))

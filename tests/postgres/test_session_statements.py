@@ -98,10 +98,11 @@ def test_an_array_of_any_type_is_sent_in_binary(shop: Cluster) -> None:
     assert row == ([Decimal("50.0")], [0.25], [datetime(2026, 3, 7, 15, tzinfo=UTC)], [date(2026, 3, 7)])
 
 
-@pytest.mark.xfail(strict=True, reason="the functions in pg_type are only names")
 def test_the_functions_of_a_type_have_numbers(shop: Cluster) -> None:
     with session(shop) as wire:
         assert wire.outcome("select typname from pg_type where typname = 'int8' and typsend <> 0") == [(b"int8",)]
+        readers = "select proname from pg_type t join pg_proc f on f.oid = typreceive where t.oid in (1016, 1700)"
+        assert sorted(wire.outcome(readers)) == [(b"array_recv",), (b"numeric_recv",)]
 
 
 @pytest.mark.xfail(strict=True, reason="an array keeps only the lengths of its intervals")
@@ -111,7 +112,6 @@ def test_an_array_keeps_the_hours_of_an_interval_apart_from_days(shop: Cluster) 
         assert answer(wire, sql) == "2026-03-08 11:00:00-04"
 
 
-@pytest.mark.xfail(strict=True, reason="a subquery's column keeps only the lengths of its intervals")
 def test_a_column_keeps_the_hours_of_a_doubled_difference(shop: Cluster) -> None:
     spans = "select ts, (ts - timestamptz '2026-03-07 15:00Z') * 2 as span from t where id = 3 limit 5"
     with session(shop) as wire:

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import psycopg
+from conftest import StartCluster
 from harness import Cluster
 from pg_shop import create_payments, payments_as_sql
 from servers import Postgres
@@ -50,3 +51,19 @@ def test_statements_of_tools_give_the_rows_that_postgres_gives(cluster: Cluster)
                     if answer != expected or isinstance(expected, str):
                         wrong.append(f"{sql}\n-- in {zone} gives {answer}\n-- and not {expected}")
     assert not wrong, "\n\n".join(wrong)
+
+
+def test_the_columns_of_many_wide_tables_can_be_listed(start_cluster: StartCluster) -> None:
+    """A tenth of the tables and of the memory that are usual."""
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1, limits={"default_budget.memory_bytes": "25MiB"})
+    columns = [{"name": f"column_{number}", "type": "int64"} for number in range(200)]
+    for number in range(100):
+        cluster.create_table(
+            f"t{number}", {"columns": columns, "partition_by": "column_0", "primary_key": ["column_0"]}
+        )
+    with psycopg.connect(cluster.pg_url(), user="admin", password=cluster.token, autocommit=True) as ours:
+        for sql in (
+            "select count(*) from pg_attribute where attrelid = 't7'::regclass and attnum > 0",
+            "select count(*) from information_schema.columns where table_name = 't7'",
+        ):
+            assert ours.execute(sql).fetchall() == [(200,)]

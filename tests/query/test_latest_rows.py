@@ -54,7 +54,17 @@ def test_the_latest_rows_are_found_beside_a_window_or_a_join(start_cluster: Star
     assert {sql: answer(cluster, sql) for sql in CASES} == CASES
 
 
-@pytest.mark.xfail(strict=True, reason="all rows travel with their times if the latest ones give too few")
 def test_the_latest_rows_are_found_though_a_join_drops_many_later_ones(start_cluster: StartCluster) -> None:
     sql = "select m from p, unnest(array[m]) v where v + half = m limit 1"
     assert answer(start_filled(start_cluster), sql) == [[9]]
+
+
+def test_many_of_the_latest_rows_are_found_beside_a_join(start_cluster: StartCluster) -> None:
+    sql = "select sum(v) from (select v from p, unnest(array[m, m]) v limit 1000) q"
+    assert answer(start_filled(start_cluster), sql) == [[4500]]
+
+
+@pytest.mark.xfail(strict=True, reason="in a subquery that names outer columns, all rows travel with their times")
+def test_the_latest_rows_beside_a_join_are_found_for_each_outer_row(start_cluster: StartCluster) -> None:
+    latest = "select v from p, unnest(array[m, m]) v where half = n limit 1"
+    assert answer(start_filled(start_cluster), f"select ({latest}) from (values (0), (1)) o (n)") == [[9], [9]]

@@ -52,7 +52,6 @@ def test_the_first_groups_by_an_extreme_of_quotients_are_in_its_exact_order(shop
     assert values(shop, f"select id from payments where id < 9 group by id order by {by} desc limit 1") == [5]
 
 
-@pytest.mark.xfail(strict=True, reason="hosts search for a percentile of quotients by their floats")
 def test_a_percentile_of_quotients_is_exact(shop: Cluster) -> None:
     value = "percentile_disc(1) within group (order by (1800000000000000000 + id) / sign(id))"
     assert values(shop, f"select {value}::bigint from payments where id < 9") == [1800000000000000005]
@@ -63,7 +62,6 @@ def test_case_guards_a_division_in_a_subquery(shop: Cluster) -> None:
     assert values(shop, f"select {share} from payments where id in (1, 4) order by id") == [3, None]
 
 
-@pytest.mark.xfail(strict=True, reason="a subquery without outer columns runs first, and only hosts ask for a new plan")
 def test_a_subquery_of_constants_that_no_row_needs_may_divide_by_zero(shop: Cluster) -> None:
     total = "case when qty > 1000000 then (select sum(1 / n) from (values (0), (2)) v (n)) end"
     assert values(shop, f"select {total} from payments where id = 1") == [None]

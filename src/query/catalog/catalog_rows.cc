@@ -13,7 +13,7 @@ constexpr Oid kHeap = 2;
 constexpr Oid kBtree = 403;
 constexpr Oid kDefaultCollation = 100;
 
-// Makes a table from rows that name only what is not usual.
+// Makes a table from rows that name only what is not usual. All name the same fields.
 class Rows {
  public:
   struct Cell {
@@ -33,47 +33,75 @@ class Rows {
   std::span<const Object> objects() const { return objects_->all(); }
   const Session& session() const { return objects_->session(); }
 
-  // After an error it adds no more.
-  void add(std::initializer_list<Cell> cells) {
-    if (outcome_) outcome_ = work_.hold(cells.size() * 2 * sizeof(Cell));
-    if (outcome_) rows_.emplace_back(cells);
-  }
-
-  Result<MemoryTable> finish() && {
+  // The first pass of `fill` only counts the rows.
+  Result<MemoryTable> make(void (*fill)(Rows&)) && {
+    fill(*this);
+    for (const Layout::Field* const field : named_) {
+      if (field != nullptr) columns_.emplace(field, TH_TRY(ColumnBuilder::make(field->usual.type, count_, work_)));
+    }
+    is_counting_ = false;
+    fill(*this);
     TH_TRY(outcome_);
-    MemoryTable table{.rows = {static_cast<Row>(rows_.size())}};
+    MemoryTable table{.rows = {count_}};
     for (const Layout::Field& field : layout_.fields) {
       table.names.push_back(field.name);
-      table.rows.add(TH_TRY(column_of(field)));
+      const auto own = columns_.find(&field);
+      own != columns_.end() ? table.rows.add(std::move(own->second).finish())
+                            : table.rows.columns.push_back(TH_TRY(column_of(field.usual)));
     }
     return table;
   }
 
+  // After an error it adds no more.
+  void add(std::initializer_list<Cell> cells) {
+    if (!is_counting_) {
+      if (outcome_) outcome_ = append(cells);
+    } else if (count_++ == 0) {
+      for (const Cell& cell : cells) {
+        const auto field = std::ranges::find(layout_.fields, cell.field, &Layout::Field::name);
+        named_.push_back(field != layout_.fields.end() ? &*field : nullptr);
+      }
+    }
+  }
+
  private:
-  // All rows name the same fields.
-  Result<Values> column_of(const Layout::Field& field) {
-    ColumnBuilder column = TH_TRY(ColumnBuilder::make(field.usual.type, rows_.size(), work_));
-    const std::span<const Cell> named = rows_.empty() ? std::span<const Cell>() : rows_[0];
-    const auto place = static_cast<std::size_t>(std::ranges::find(named, field.name, &Cell::field) - named.begin());
-    Cell usual(field.name, std::nullopt);
-    if (field.usual.value) usual.value = *field.usual.value;
-    if (field.usual.value && field.usual.type.kind == Kind::text) usual.value = field.usual.text;
-    for (const std::vector<Cell>& row : rows_) {
-      const auto& value = place < row.size() ? row[place].value : usual.value;
-      const auto* const number = std::get_if<Int128>(&value);
-      const auto* const text = std::get_if<std::string>(&value);
-      TH_ENSURE((field.usual.type.kind == Kind::text ? number == nullptr : text == nullptr),
+  Result<> append(std::span<const Cell> cells) {
+    for (std::size_t at = 0; at < cells.size(); ++at) {
+      if (named_[at] == nullptr) continue;
+      const auto* const number = std::get_if<Int128>(&cells[at].value);
+      const auto* const text = std::get_if<std::string>(&cells[at].value);
+      TH_ENSURE((named_[at]->usual.type.kind == Kind::text ? number == nullptr : text == nullptr),
                 "a cell has its field's type");
+      ColumnBuilder& column = columns_.at(named_[at]);
       text != nullptr ? TH_TRY(column.append_text(*text))
                       : column.append(number != nullptr ? *number : 0, number != nullptr ? 0 : kNull);
     }
-    return std::move(column).finish();
+    return {};
+  }
+
+  // Fields that have the same usual value share it.
+  Result<std::shared_ptr<const Values>> column_of(const Constant& usual) {
+    std::shared_ptr<const Values>& known = usual_[{usual.type.kind, usual.type.scale, usual.value, usual.text}];
+    if (known) return known;
+    Values column = TH_TRY(work_.new_column(usual.type, count_));
+    column.cells.resize(count_, usual.value.value_or(0));
+    column.flags.resize(count_, usual.value ? 0 : kNull);
+    if (usual.type.kind == Kind::text) {
+      TextList texts;
+      texts.append(usual.text);
+      column.texts = std::make_shared<const TextList>(std::move(texts));
+    }
+    return known = std::make_shared<const Values>(std::move(column));
   }
 
   const Layout& layout_;
   const Objects* const objects_;
   Work& work_;
-  std::vector<std::vector<Cell>> rows_;
+  bool is_counting_ = true;
+  Row count_ = 0;
+  std::vector<const Layout::Field*> named_;  // By the place of a cell. Null if the table lacks it.
+  std::map<const Layout::Field*, ColumnBuilder> columns_;
+  std::map<std::tuple<Kind, std::uint8_t, std::optional<Int128>, std::string>, std::shared_ptr<const Values>> usual_;
   Result<> outcome_;
 };
 
@@ -101,9 +129,7 @@ void types(Rows& rows) {
       if (oid == 0) continue;
       const TypeFacts facts = facts_of(oid);
       const bool is_array = oid == type.array;
-      const auto function = [&](const char* verb) {
-        return fmt::format("{}{}", is_array ? "array_" : type.name, verb);
-      };
+      const auto function = [&](const char* verb) { return function_of(type, is_array, verb); };
       rows.add({{"oid", oid},
                 {"typname", facts.name},
                 {"typlen", facts.size_bytes},
@@ -118,6 +144,10 @@ void types(Rows& rows) {
                 {"typsend", function("send")}});
     }
   }
+}
+
+void functions(Rows& rows) {
+  for (const auto& [name, oid] : functions_of_types()) rows.add({{"oid", oid}, {"proname", name}});
 }
 
 void classes(Rows& rows) {
@@ -317,6 +347,7 @@ const std::map<std::string_view, void (*)(Rows&)>& fillers() {
       {"pg_index", indexes},
       {"pg_indexes", index_definitions},
       {"pg_namespace", namespaces},
+      {"pg_proc", functions},
       {"pg_roles", roles},
       {"pg_settings", settings},
       {"pg_stat_user_tables", [](Rows& rows) { tables(rows, is_stored); }},
@@ -340,9 +371,8 @@ const std::map<std::string_view, void (*)(Rows&)>& fillers() {
 }  // namespace
 
 Result<MemoryTable> catalog_table(const Layout& layout, const Objects* objects, Work& work) {
-  Rows rows(layout, objects, work);
-  if (const auto fill = fillers().find(layout.name); objects != nullptr && fill != fillers().end()) fill->second(rows);
-  return std::move(rows).finish();
+  const auto fill = fillers().find(layout.name);
+  return Rows(layout, objects, work).make(objects != nullptr && fill != fillers().end() ? fill->second : [](Rows&) {});
 }
 
 }  // namespace th::query

@@ -8,8 +8,8 @@ namespace th::query {
 namespace {
 
 // A field is `name:type=usual`. Without a type it is a text. `i` is an integer that is usually zero, `b` a boolean that
-// is usually false, `n` an integer, `f` a float, `t` a time, `I` and `S` arrays of integers and strings, and `v` a
-// vector.
+// is usually false, `n` an integer, `f` a float, `t` a time, `I` and `S` arrays of integers and strings, `v` a
+// vector, and `p` a function.
 struct Written {
   Oid oid = 0;
   const char* name = nullptr;
@@ -20,8 +20,9 @@ constexpr std::array kWritten{
     Written{1213, "pg_tablespace", "oid:i spcname spcowner:i=10 spcacl:S spcoptions:S"},
     Written{1247, "pg_type",
             "oid:i typname typnamespace:i=11 typowner:i=10 typlen:i typbyval:b typtype=b typcategory typispreferred:b "
-            "typisdefined:b=t typdelim=, typrelid:i typsubscript=- typelem:i typarray:i typinput typoutput typreceive "
-            "typsend typmodin=- typmodout=- typanalyze=- typalign=i typstorage=p typnotnull:b typbasetype:i "
+            "typisdefined:b=t typdelim=, typrelid:i typsubscript:p typelem:i typarray:i typinput:p typoutput:p "
+            "typreceive:p "
+            "typsend:p typmodin:p typmodout:p typanalyze:p typalign=i typstorage=p typnotnull:b typbasetype:i "
             "typtypmod:i=-1 typndims:i typcollation:i typdefaultbin typdefault typacl:S"},
     Written{
         1249, "pg_attribute",
@@ -30,7 +31,8 @@ constexpr std::array kWritten{
         "attgenerated= attisdropped:b attislocal:b=t attinhcount:i attcollation:i attacl:S attoptions:S "
         "attfdwoptions:S attmissingval"},
     Written{1255, "pg_proc",
-            "oid:i proname pronamespace:i proowner:i prolang:i procost:f prorows:f provariadic:i prosupport prokind "
+            "oid:i proname pronamespace:i=11 proowner:i=10 prolang:i procost:f prorows:f provariadic:i prosupport:p "
+            "prokind=f "
             "prosecdef:b proleakproof:b proisstrict:b proretset:b provolatile proparallel pronargs:i pronargdefaults:i "
             "prorettype:i proargtypes:v proallargtypes:I proargmodes:S proargnames:S proargdefaults protrftypes:I "
             "prosrc probin prosqlbody proconfig:S proacl:S"},
@@ -160,6 +162,7 @@ Layout::Field field_of(const std::string& written) {
       {"b", {oid::kBool, {{Kind::boolean}, 0}}},
       {"f", {oid::kFloat8, {{Kind::real}}}},
       {"t", {oid::kTimestampTz, {{Kind::time}}}},
+      {"p", {oid::kRegProc, {kRegProc, 0, "-"}}},
       {"v", {oid::kInt2Vector, {kVector}}},
       {"I", {find_pg_type(oid::kInt8)->array, {array_of(Type())}}},
       {"S", {find_pg_type(oid::kText)->array, {array_of(kText)}}},

@@ -47,6 +47,27 @@ void add_table(std::vector<Object>& all, Oid oid, const std::string& name, const
 
 }  // namespace
 
+std::string function_of(const PgType& type, bool of_array, std::string_view verb) {
+  const bool has_underscore = of_array || type.category == 'D' || type.category == 'T' || type.oid == oid::kNumeric ||
+                              type.name == "json" || type.name == "uuid";
+  return fmt::format("{}{}{}", of_array ? "array" : type.name, has_underscore ? "_" : "", verb);
+}
+
+const std::map<std::string, Oid>& functions_of_types() {
+  static const auto* const kFunctions = [] {
+    constexpr Oid kFirstFunctionOid = 9000;
+    auto* const all = new std::map<std::string, Oid>;
+    for (const PgType& type : kPgTypes) {
+      for (const char* const verb : {"in", "out", "recv", "send"}) {
+        for (const bool of_array : {false, true})
+          all->emplace(function_of(type, of_array, verb), kFirstFunctionOid + all->size());
+      }
+    }
+    return all;
+  }();
+  return *kFunctions;
+}
+
 bool may_read(std::string_view readable, std::string_view table) {
   return readable.contains(" * ") || readable.contains(fmt::format(" {} ", table));
 }

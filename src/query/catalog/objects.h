@@ -49,6 +49,11 @@ struct Object {
   std::string definition(bool is_pretty) const;
 };
 
+// That of the type or of its arrays, where `verb` is in, out, recv or send.
+std::string function_of(const PgType& type, bool of_array, std::string_view verb);
+// The numbers of all those, by name. There are no other functions.
+const std::map<std::string, Oid>& functions_of_types();
+
 // `readable` is as spell_readable() gives it.
 bool may_read(std::string_view readable, std::string_view table);
 

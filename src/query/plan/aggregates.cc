@@ -154,7 +154,6 @@ class AggregateBinder {
 
   // The variance is exact until it is rounded once, so a large mean costs it no digit.
   Result<TermId> spread() {
-    TH_TRY(terms_.needs_upgrade(call_.name));
     const int lost = call_.name.ends_with("_pop") ? 0 : 1;
     const bool is_exact = terms_.type(value_).kind == Kind::exact;
     const TermId variance = TH_TRY(is_exact ? exact_variance(lost) : float_variance(lost));
@@ -196,7 +195,6 @@ class AggregateBinder {
 
   // Of the rows that have both values, as floats.
   Result<TermId> of_pairs(Args args) {
-    TH_TRY(terms_.needs_upgrade(call_.name));
     for (const TermId arg : args) {
       const TermId is_there = TH_TRY(terms_.negate(TH_TRY(terms_.is_null(arg))));
       filter_ = filter_ ? TH_TRY(terms_.join(Op::all, *filter_, is_there)) : is_there;
@@ -258,7 +256,7 @@ class AggregateBinder {
 
   Result<TermId> picked(Pick::Rule rule, Share fraction) {
     const Type type = terms_.type(value_);
-    const bool takes_float = type.is_float() && (rows_.are_narrowed() || !terms_.is_packed(type));
+    const bool takes_float = type.is_float() && !terms_.is_packed(type);
     const TermId value = takes_float ? TH_TRY(terms_.only_float(value_)) : value_;
     return aggregate(
         {.fold = Fold::percentile, .term = TH_TRY(filtered(value)), .pick = {rule, fraction.over, fraction.under}});
@@ -283,12 +281,22 @@ class AggregateBinder {
     return terms_.choose(TH_TRY(terms_.within(share, 0, 0)), below, between);
   }
 
-  // Quotients add up as floats, unless their digits end.
   Result<TermId> sum_of(TermId term, bool distinct) {
     if (terms_.type(term).kind != Kind::quotient) return aggregate({Fold::sum, term, distinct});
     const int decimals = terms_.facts(term).decimals.value_or(INT_MAX);
     if (decimals <= Terms::kMostCellDigits) return sum_in_parts(term, decimals);
-    return aggregate({Fold::sum, TH_TRY(terms_.only_float(term))});
+    if (!terms_.is_packed(terms_.type(term))) return aggregate({Fold::sum, TH_TRY(terms_.only_float(term))});
+    const TermId sum = TH_TRY(rows_.add_floats() ? sum_of_floats(term) : aggregate({Fold::quotient_sum, term}));
+    return terms_.coalesce(sum, TH_TRY(terms_.integer(0)));
+  }
+
+  Result<TermId> sum_of_floats(TermId term) {
+    const TermId high = TH_TRY(terms_.only_float(term));
+    const TermId rest = TH_TRY(terms_.call(Function::quotient_rest, {term}, call_.name));
+    const TermId most = TH_TRY(aggregate({Fold::max, TH_TRY(call_function(terms_, "abs", {&high, 1}, 0))}));
+    const std::vector parts{TH_TRY(aggregate({Fold::unrounded_sum, high})), TH_TRY(aggregate({Fold::sum, rest})),
+                            TH_TRY(terms_.arithmetic('*', most, TH_TRY(count())))};
+    return terms_.unpacked(TH_TRY(terms_.call(Function::sum_of_floats, parts, call_.name)));
   }
 
   // The digits before the point and those after it each fit a row's cell.

@@ -17,6 +17,7 @@ struct Aggregate {
   // Whether the aggregates of parts of a group give that of the whole. Any other is computed by fold() on the
   // coordinator, from each distinct value and the number of its rows.
   bool adds_up() const { return fold <= Fold::max && (!distinct || fold > Fold::sum); }
+  bool has_window() const { return adds_up() || fold == Fold::quotient_sum; }
   bool operator==(const Aggregate&) const = default;
 };
 
@@ -27,8 +28,8 @@ class AggregatedRows {
   virtual bool may_be_none() const = 0;
   // Whether they are groups that have this key, and so not what it is made of.
   virtual bool have_key(TermId id) const = 0;
-  // Whether hosts search for their percentiles, which takes values of 64 bits. See narrowing.h.
-  virtual bool are_narrowed() const { return false; }
+  // See Remedies::adds_floats.
+  virtual bool add_floats() const { return false; }
   // `result` lacks only its number.
   virtual Result<TermId> add(Aggregate aggregate, Term result) = 0;
 };

@@ -71,8 +71,6 @@ bool has_lookup_on(Context& context, const Block& block, Owners owners) {
   return has_one;
 }
 
-std::string spell_column(TermId term, std::string_view name) { return fmt::format("#{}:{:?}", term, name); }
-
 class SelectBinder final : ExpressionBinder, AggregatedRows {
  public:
   SelectBinder(Context& context, const Select& select, Outside* outside, bool is_nested)
@@ -143,6 +141,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     return {};
   }
 
+  bool sees_sets(Place place) const { return sets_ && place.clause.empty(); }
   Place of_rows(std::string_view clause) const { return {clause, items_.size()}; }
   Place of_groups(ColumnWins wins) const { return {.aliases = items_.size(), .column_wins = wins}; }
 
@@ -192,7 +191,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     if (items_[item].value != nullptr) return bind(*items_[item].value, place);
     const TermId column = items_[item].column.term;
     if (finds_meaning_) return stand_in(column, items_[item].column.name);
-    return sets_ && place.clause.empty() ? sets_->find(TH_TRY(name_item(item))).value_or(column) : column;
+    return sees_sets(place) ? sets_->find(TH_TRY(name_item(item))).value_or(column) : column;
   }
 
   // Equal for expressions that are written alike, once their names are resolved.
@@ -280,11 +279,23 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
     return {};
   }
 
+  // A meaning may rest on a part that is never null for a row. If that is a key, it is null in some sets.
+  Result<std::optional<TermId>> find_key(const Syntax& value, std::size_t aliases) {
+    const GroupingSets::Name name = TH_TRY(name_key(value, aliases));
+    const std::optional<TermId> key = sets_->find(name);
+    if (!key || sets_->find({name.spelling})) return key;
+    const auto is_such_a_key = [&](const Syntax& part) {
+      const Result<GroupingSets::Name> own = name_key(part, aliases);
+      return &part != &value && (!own || (own->meaning && !terms_[*own->meaning].nullable && sets_->find(*own)));
+    };
+    return has_part(value, is_such_a_key) ? std::nullopt : key;
+  }
+
   Result<std::optional<TermId>> bind_by_sets(const Syntax& value, Place place) override {
     const bool is_grouping = value.kind == Form::function && value.name == "grouping";
-    if (!sets_ || !place.clause.empty())
+    if (!sees_sets(place))
       return is_grouping ? bad_sql("GROUPING needs ROLLUP, CUBE or GROUPING SETS") : Result<std::optional<TermId>>();
-    if (!is_grouping) return sets_->find(TH_TRY(name_key(value, place.aliases)));
+    if (!is_grouping) return find_key(value, place.aliases);
     std::vector<GroupingSets::Name> keys;
     for (const Syntax& key : value.args) keys.push_back(TH_TRY(name_key(key, place.aliases)));
     return sets_->grouping(terms_, keys);
@@ -491,7 +502,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   Result<TermId> bind_subquery(const Syntax& value, Place place) override {
     if (finds_meaning_) return unsupported("a subquery in a key that is written in two ways");
     const std::vector<TermId> subjects = TH_TRY(bind_all(value.args, place));
-    const std::tuple key(&value, subjects, place.column_wins);
+    const std::tuple key(&value, subjects, place.column_wins, sees_sets(place));
     if (const auto found = subqueries_.find(key); found != subqueries_.end()) return found->second;
     const TermId term = TH_TRY(plan_subquery(value, subjects, place));
     return subqueries_[key] = term;
@@ -502,7 +513,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   Result<TermId> plan_subquery(const Syntax& value, std::span<const TermId> subjects, Place place) {
     Owner first = context_.next_owner();
     const std::size_t earlier_divisors = terms_.divisors().size();
-    Outside outside(context_, scope_, /*sees_tables=*/true);
+    Outside outside(context_, scope_, /*sees_tables=*/true, sees_sets(place) ? &*sets_ : nullptr);
     std::optional<TermId> guard;
     const auto bind_block = [&]() -> Result<Block> {
       Block block = TH_TRY(SelectBinder(context_, *value.select, &outside, /*is_nested=*/true).run());
@@ -575,7 +586,10 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   std::span<const TermId> keys() const override { return block_.keys; }
   bool is_part_of_key(TermId id) const override { return parts_of_keys_.contains(id); }
   bool have_key(TermId /*id*/) const override { return false; }
-  bool are_narrowed() const override { return block_.sources.size() == 1 && block_.sources[0].is_stored(); }
+  bool add_floats() const override {
+    const Remedies remedies = context_.surroundings.remedies();
+    return remedies.adds_floats && !remedies.windows_groups && std::ranges::any_of(block_.sources, &Source::is_stored);
+  }
   bool may_be_none() const override { return block_.keys.empty() || block_.certain; }
 
   Result<TermId> add(Aggregate aggregate, Term result) override {
@@ -604,7 +618,7 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   std::optional<GroupingSets> sets_;
   std::vector<const Syntax*> series_;  // The calls among its columns.
   std::optional<TermId> ordinal_;      // Of their rows.
-  std::map<std::tuple<const Syntax*, std::vector<TermId>, ColumnWins>, TermId> subqueries_;
+  std::map<std::tuple<const Syntax*, std::vector<TermId>, ColumnWins, bool>, TermId> subqueries_;
   bool finds_meaning_ = false;               // See GroupingSets::Name.
   std::map<std::string, TermId> stand_ins_;  // By the spelling of a column.
 };

@@ -110,4 +110,7 @@ struct Block {
   }
 };
 
+// Gives the groups of a block that pass its HAVING. Their columns are the keys and the aggregates.
+using PlanGroups = Result<Flow> (*)(Context&, Block&);
+
 }  // namespace th::query

@@ -71,6 +71,10 @@ Directory types() {
 Directory directory_of(const Objects& objects, Type type) {
   if (type == kRegType) return types();
   Directory all;
+  if (type == kRegProc) {
+    all.add(0, "-");
+    for (const auto& [name, oid] : functions_of_types()) all.add(oid, name);
+  }
   if (type == kRegRole && !objects.session().user.empty()) all.add(kUserOid, objects.session().user);
   if (type == kRegRole) all.add(kOwnerOid, std::string(kOwnerName));
   for (const auto [oid, name] : kNamespaces) {
@@ -310,11 +314,14 @@ Result<std::optional<TermId>> call_catalog_function(Context& context, const std:
 
 Result<TermId> object_name(Context& context, const std::string& type, TermId id) {
   Terms& terms = context.terms;
-  // pg_type has the names of functions as strings.
+  // Tools name functions that are not listed here, and that no type has.
   if (type == "regproc") {
+    if (terms.type(id).is_number())
+      return name_of_object(context, TH_TRY(find_object(context, id, kRegProc)), kRegProc);
     const std::array args{TH_TRY(to_text(terms, id)), TH_TRY(text_constant(terms, "pg_catalog.")),
                           TH_TRY(text_constant(terms, ""))};
-    return call_function(terms, "replace", args, 0);
+    return terms.call(Function::relabel, {TH_TRY(call_function(terms, "replace", args, 0))}, "a name",
+                      {.type = kRegProc});
   }
   const std::map<std::string, Type> known{
       {"regclass", kRegClass}, {"regtype", kRegType}, {"regnamespace", kRegNamespace}, {"regrole", kRegRole}};

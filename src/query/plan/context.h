@@ -98,6 +98,8 @@ struct Remedies {
   bool prunes = false;  // Hosts send only the extremes of strings, and rank no group whose sum is null.
   bool narrows_lookups = false;  // A subquery that stands for a value is run only for its outer rows.
   bool windows_groups = false;   // Groups by the partition key, which are grouped again, stay on their hosts.
+  bool parts_groups = false;     // The percentiles of each term are found apart from all other aggregates.
+  bool adds_floats = false;      // Hosts add up quotients as two floats each, and send no sum for each divisor.
 };
 
 // What a plan depends on beside the statement.

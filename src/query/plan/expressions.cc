@@ -238,7 +238,9 @@ Result<TermId> ExpressionBinder::bind_other(const Syntax& value, Place place) {
     case Form::negation:
       return terms_.negate(args[0]);
     case Form::between: {
-      const std::vector<TermId> read = TH_TRY(terms_.reread_together(args));
+      // PostgreSQL makes two comparisons of it, each with its own type.
+      const std::vector<TermId> read =
+          context_.surroundings.session() != nullptr ? args : TH_TRY(terms_.reread_together(args));
       const TermId from = TH_TRY(terms_.compare(">=", read[0], read[1]));
       return terms_.join(Op::all, from, TH_TRY(terms_.compare("<=", read[0], read[2])));
     }

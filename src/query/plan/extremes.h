@@ -4,8 +4,6 @@
 
 namespace th::query {
 
-using PlanGroups = Result<Flow> (*)(Context&, Block&);
-
 // The float of an extreme of quotients is the extreme of their floats, which hosts find far more cheaply, store, and
 // can rank by. So the groups are planned with that, and the block is changed to use it, wherever the answer is the
 // same.

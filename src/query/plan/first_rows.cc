@@ -28,9 +28,7 @@ std::optional<FirstRows> find_first_rows(Context& context, const Block& block, c
                                          std::span<const TermId> ties) {
   const Terms& terms = context.terms;
   const std::vector<TermId> windows = windows_of(context, block);
-  if (context.level < kPartitionLevel || block.is_grouped || source.is_left || source.is_prepared() ||
-      windows.size() != 1)
-    return std::nullopt;
+  if (block.is_grouped || source.is_left || source.is_prepared() || windows.size() != 1) return std::nullopt;
   const WindowTerm& window = context.windows.at(windows[0]);
   Int128 count = kUnbounded;
   for (const TermId id : conjuncts_of(terms, block.qualify)) {

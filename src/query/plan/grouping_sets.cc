@@ -20,6 +20,8 @@ Result<TermId> in_sets(Terms& terms, TermId number, std::span<const std::vector<
 
 }  // namespace
 
+std::string spell_column(TermId term, std::string_view name) { return fmt::format("#{}:{:?}", term, name); }
+
 Result<GroupingSets> GroupingSets::apply(Context& context, Block& block, std::span<const Written> written,
                                          std::span<const std::vector<std::size_t>> sets) {
   Terms& terms = context.terms;

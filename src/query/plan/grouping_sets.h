@@ -42,4 +42,7 @@ class GroupingSets {
   std::map<std::string, Key> keys_;
 };
 
+// The spelling of a plain column.
+std::string spell_column(TermId term, std::string_view name);
+
 }  // namespace th::query

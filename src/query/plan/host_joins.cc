@@ -55,14 +55,6 @@ std::optional<std::pair<Owner, Owner>> tied_by_keys(const Context& context, Term
   return std::pair<Owner, Owner>(std::minmax(one.owner, other.owner));
 }
 
-Result<bool> has_more_rows(Context& context, const Source& source, TermIds where, std::uint64_t rows) {
-  const TermId one = TH_TRY(context.terms.integer(1));
-  const TermId result = TH_TRY(context.add_column(Type()));
-  const Scan scan{.source = &source, .where = std::move(where), .aggregates = {{{Fold::count, one}, result}}};
-  const Relation* const count = context.surroundings.rows_of(TH_TRY(plan_scan(context, scan)).tree);
-  return count != nullptr && (*count)[0].cells[0] > rows;
-}
-
 class HostJoins {
  public:
   HostJoins(Context& context, Block& block) : context_(context), block_(block) {}
@@ -203,6 +195,14 @@ class HostJoins {
 
 }  // namespace
 
+Result<bool> has_more_rows(Context& context, const Source& source, TermIds where, std::uint64_t rows) {
+  const TermId one = TH_TRY(context.terms.integer(1));
+  const TermId result = TH_TRY(context.add_column(Type()));
+  const Scan scan{.source = &source, .where = std::move(where), .aggregates = {{{Fold::count, one}, result}}};
+  const Relation* const count = context.surroundings.rows_of(TH_TRY(plan_scan(context, scan)).tree);
+  return count != nullptr && (*count)[0].cells[0] > rows;
+}
+
 Result<bool> has_too_many_rows(Context& context, const Source& source, TermIds where) {
   return has_more_rows(context, source, std::move(where), context.surroundings.call_bytes() / kBytesOfAKey);
 }
@@ -211,13 +211,11 @@ bool has_joins(const Context& context, const Block& block) {
   return block.sources.size() > 1 || !lookups_in(context, block).empty();
 }
 
-Result<> move_joins_to_hosts(Context& context, Block& block) {
-  return context.level >= kPartitionLevel ? HostJoins(context, block).run() : Result<>();
-}
+Result<> move_joins_to_hosts(Context& context, Block& block) { return HostJoins(context, block).run(); }
 
 Result<std::shared_ptr<const HostJoin>> match_on_hosts(Context& context, const Source& source,
                                                        std::span<const TermId> conditions) {
-  if (context.level < kPartitionLevel || !source.is_stored() || source.is_prepared()) return nullptr;
+  if (!source.is_stored() || source.is_prepared()) return nullptr;
   TermIds on(conditions.begin(), conditions.end());
   const TermIds own = take_within(context, on, only(source.owner));
   for (const TermId condition : on) {

@@ -21,4 +21,7 @@ Result<> move_joins_to_hosts(Context& context, Block& block);
 Result<std::shared_ptr<const HostJoin>> match_on_hosts(Context& context, const Source& source,
                                                        std::span<const TermId> conditions);
 
+// Whether more than so many pass the conditions.
+Result<bool> has_more_rows(Context& context, const Source& source, std::vector<TermId> where, std::uint64_t rows);
+
 }  // namespace th::query

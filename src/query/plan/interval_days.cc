@@ -25,7 +25,14 @@ struct Rule {
   bool is_known = true;
   std::map<Int128, std::int64_t> constants;  // Their days, by their lengths.
 
-  bool holds() const { return is_known && !(has_hours && has_days); }
+  bool holds() const {
+    // A computed value may be as long as a constant.
+    const auto differs = [this](const auto& each) {
+      const bool may_meet = has_hours || has_rests || (has_days && each.first % kDayUs == 0);
+      return may_meet && each.second != usual_days(each.first);
+    };
+    return is_known && !(has_hours && has_days) && std::ranges::none_of(constants, differs);
+  }
   std::int64_t usual_days(Int128 length_us) const {
     return has_days ? static_cast<std::int64_t>(length_us / kDayUs) : 0;
   }
@@ -41,10 +48,10 @@ std::span<const TermId> choices_of(const Terms& terms, const Term& term) {
   return {};
 }
 
-Rule rule_of(const Terms& terms, TermId interval) {
+Rule rule_of(const Terms& terms, std::vector<TermId> unread) {
   Rule rule;
   std::set<TermId> seen;
-  for (std::vector<TermId> unread{interval}; !unread.empty();) {
+  while (!unread.empty()) {
     const TermId id = unread.back();
     unread.pop_back();
     const Term& term = terms[id];
@@ -91,7 +98,7 @@ using Found = std::map<TermId, TermId>;
 Result<std::optional<TermId>> find_days(Terms& terms, TermId interval, Found& found) {
   if (const auto known = found.find(interval); known != found.end()) return known->second;
   if (const std::optional<Constant> constant = terms.constant_at(interval)) return terms.integer(constant->days);
-  if (const Rule rule = rule_of(terms, interval); rule.holds()) return by_rule(terms, interval, rule);
+  if (const Rule rule = rule_of(terms, {interval}); rule.holds()) return by_rule(terms, interval, rule);
   if (terms.is_key(interval)) return std::nullopt;
   const Term term = terms[interval];
   if (term.op == Op::multiply && term.high.low >= kDaysAreTerm)
@@ -111,7 +118,7 @@ Result<std::optional<TermId>> find_days(Terms& terms, TermId interval, Found& fo
 }  // namespace
 
 Result<TermId> as_interval_like(Terms& terms, TermId length_us, TermId like, bool is_multiple) {
-  if (!terms.has_zone() || rule_of(terms, like).gives_no_days()) return marked(terms, length_us, kHasNoDays);
+  if (!terms.has_zone() || rule_of(terms, {like}).gives_no_days()) return marked(terms, length_us, kHasNoDays);
   const TermId interval = TH_TRY(marked(terms, length_us, is_multiple ? kHasOnlyDays : kHasWholeDays));
   const std::optional<Constant> constant = terms.constant_at(interval);
   return constant ? with_days(terms, interval, constant->value.value_or(0) / kDayUs) : interval;
@@ -139,8 +146,8 @@ Result<std::optional<TermId>> days_of(Terms& terms, TermId interval) {
   return find_days(terms, interval, found);
 }
 
-bool lengths_tell_days(const Terms& terms, TermId interval) {
-  return !terms.has_zone() || rule_of(terms, interval).holds();
+bool lengths_tell_days(const Terms& terms, std::vector<TermId> intervals) {
+  return !terms.has_zone() || rule_of(terms, std::move(intervals)).holds();
 }
 
 bool has_unknown_days(const Term& term) {
@@ -148,13 +155,13 @@ bool has_unknown_days(const Term& term) {
 }
 
 std::int64_t days_of_value(const Terms& terms, TermId interval, Int128 length_us) {
-  const Rule rule = rule_of(terms, interval);
+  const Rule rule = rule_of(terms, {interval});
   const auto found = rule.constants.find(length_us);
   return found != rule.constants.end() ? found->second : rule.usual_days(length_us);
 }
 
 bool has_days_and_hours(const Terms& terms, TermId interval) {
-  const Rule rule = rule_of(terms, interval);
+  const Rule rule = rule_of(terms, {interval});
   const auto is_mixed = [](const auto& each) { return each.first != Int128{each.second} * kDayUs; };
   return terms.has_zone() && !rule.gives_no_days() &&
          (!rule.is_known || rule.has_hours || rule.has_rests || std::ranges::any_of(rule.constants, is_mixed));

@@ -14,8 +14,8 @@ Result<TermId> as_interval(Terms& terms, TermId length_us, std::optional<TermId>
 
 // An integer, which is zero in UTC. Nothing for a column whose lengths do not tell, as with '1 day' and '24 hours'.
 Result<std::optional<TermId>> days_of(Terms& terms, TermId interval);
-// Whether the length of each of its values tells the days.
-bool lengths_tell_days(const Terms& terms, TermId interval);
+// Whether the length of each of their values tells the days.
+bool lengths_tell_days(const Terms& terms, std::vector<TermId> intervals);
 // Of one value that such a term has had.
 std::int64_t days_of_value(const Terms& terms, TermId interval, Int128 length_us);
 // Such a term must not become a constant, which has a number of days.

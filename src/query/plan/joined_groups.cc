@@ -1,5 +1,7 @@
 #include "query/plan/joined_groups.h"
 
+#include <ranges>
+
 #include "base/contains.h"
 #include "query/plan/flow.h"
 #include "query/plan/joins.h"
@@ -107,6 +109,65 @@ class Split {
   const Fold fold_;
 };
 
+// Has hosts add up the dividends of a sum of quotients, so that they send a sum for each divisor, and not each value.
+class Dividends {
+ public:
+  Dividends(Context& context, Joins& joins, Side& side)
+      : context_(context), terms_(context.terms), joins_(joins), side_(side) {}
+
+  // The sum over one of the side's groups, of a term that its hosts can compute. Only rows that pass `guard` need it.
+  Result<TermId> sum_of(TermId id, TermId guard) {
+    const Term term = terms_[id];
+    if (term.op == Op::null) return id;
+    if (term.type.kind == Kind::exact) {
+      const TermId sum = TH_TRY(context_.add_column(term.type));
+      side_.scan.aggregates.push_back({{Fold::sum, TH_TRY(guarded(id, guard))}, sum});
+      return terms_.convert(sum, {Kind::quotient}, "sum");
+    }
+    if (is_widened(term)) return sum_of(term.args[0], guard);
+    if (term.op == Op::choose) return of_choice(term, guard);
+    if (term.op == Op::divide) {
+      // It is zero only where all dividends are null.
+      const TermId divisor = TH_TRY(key(term.args[1], guard));
+      const TermId is_zero = TH_TRY(terms_.within(divisor, 0, 0));
+      return terms_.unguarded_arithmetic('/', TH_TRY(sum_of(term.args[0], guard)),
+                                         TH_TRY(terms_.choose(is_zero, TH_TRY(terms_.null()), divisor)));
+    }
+    if (term.op == Op::multiply) {
+      const std::size_t own = terms_.facts(term.args[0]).is_fixed ? 1 : 0;
+      return terms_.arithmetic('*', TH_TRY(sum_of(term.args[own], guard)), TH_TRY(key(term.args[1 - own], guard)));
+    }
+    return terms_.arithmetic('*', TH_TRY(key(id, guard)), side_.count);
+  }
+
+ private:
+  bool is_widened(const Term& term) const {
+    return term.op == Op::to_real && terms_.type(term.args[0]).kind == Kind::exact;
+  }
+
+  Result<TermId> guarded(TermId id, TermId guard) { return terms_.choose(guard, id, TH_TRY(terms_.null())); }
+
+  Result<TermId> key(TermId id, TermId guard) {
+    if (terms_.facts(id).is_fixed) return id;
+    id = TH_TRY(terms_.whole(TH_TRY(guarded(is_widened(terms_[id]) ? terms_[id].args[0] : id, guard))));
+    joins_.need(id);
+    return id;
+  }
+
+  Result<TermId> of_choice(const Term& choice, TermId guard) {
+    const TermId no = TH_TRY(terms_.constant({{Kind::boolean}, 0}));
+    const TermId test = TH_TRY(terms_.coalesce(choice.args[0], no));
+    const TermId then = TH_TRY(sum_of(choice.args[1], TH_TRY(terms_.choose(guard, test, no))));
+    const TermId other = TH_TRY(sum_of(choice.args[2], TH_TRY(terms_.choose(guard, TH_TRY(terms_.negate(test)), no))));
+    return terms_.choose(TH_TRY(key(test, guard)), then, other);
+  }
+
+  Context& context_;
+  Terms& terms_;
+  Joins& joins_;
+  Side& side_;
+};
+
 // What the coordinator folds for one aggregate.
 struct Folded {
   Fold fold = Fold::count;
@@ -119,6 +180,13 @@ Result<Folded> plan_aggregate(Context& context, Joins& joins, const Aggregate& a
   const Aggregate on_hosts = aggregate.fold == Fold::unrounded_sum ? Aggregate{Fold::sum, aggregate.term} : aggregate;
   const bool adds_up = on_hosts.adds_up() && (on_hosts.fold <= Fold::sum || !context.is_split(aggregate.term));
   for (Side& side : joins.sides()) {
+    if (aggregate.fold == Fold::quotient_sum) {
+      side.scan.may_add_floats |= context.owners_of(aggregate.term)[side.source->owner];
+      if (!joins.is_pushable(aggregate.term, side)) continue;
+      const TermId always = TH_TRY(context.terms.constant({{Kind::boolean}, 1}));
+      return Folded{aggregate.fold, TH_TRY(Dividends(context, joins, side).sum_of(aggregate.term, always)),
+                    /*distinct=*/false, TH_TRY(joins.weight_without(&side))};
+    }
     Split split(context, joins, side, on_hosts.fold);
     if (!adds_up || side.is_by_key || !split.helps(aggregate.term)) continue;
     const TermId part = TH_TRY(split.part_of(aggregate.term));
@@ -129,9 +197,25 @@ Result<Folded> plan_aggregate(Context& context, Joins& joins, const Aggregate& a
   return Folded{aggregate.fold, aggregate.term, aggregate.distinct, TH_TRY(joins.weight_without(nullptr))};
 }
 
+using Part = std::vector<Block::Aggregated>;
+
+// Hosts send a group for each combination of the buckets of all percentiles, and of the values of each aggregate that
+// does not add up. Apart, those of each term make their own groups.
+std::vector<Part> parts_of(const Context& context, const Block& block) {
+  if (context.level < kPinningLevel || block.sources.size() != 1 || !block.sources[0].is_stored()) return {};
+  std::map<TermId, Part> by_term;
+  for (const Block::Aggregated& each : block.aggregates) {
+    const bool is_apart = each.aggregate.fold == Fold::percentile || each.aggregate.fold == Fold::mode;
+    by_term[is_apart ? each.aggregate.term : kNoTerm].push_back(each);
+  }
+  const auto parts = by_term | std::views::values;
+  return {parts.begin(), parts.end()};
+}
+
 Result<Grouping> plan_grouping(Context& context, Block& block) {
   Joins joins = TH_TRY(Joins::make(context, block));
   for (const TermId key : block.keys) joins.need(key);
+  joins.sides()[0].scan.may_be_parted = parts_of(context, block).size() > 1;
   std::vector<TermId> columns = block.keys;
   for (TermId& key : columns) key = contains(block.carried, key) ? key : TH_TRY(context.terms.with_one_zero(key));
   GroupPlan plan{places_from(0, block.keys.size())};
@@ -148,36 +232,48 @@ Result<Grouping> plan_grouping(Context& context, Block& block) {
   return Grouping{TH_TRY(project(context, TH_TRY(joins.join_all()), columns)), std::move(plan)};
 }
 
-// Once hosts join the rows themselves, they search for a percentile of quotients as among those of one table: by
-// floats. Gives the value of each aggregate.
-Result<std::vector<TermId>> take_floats_of_percentiles(Context& context, Block& block) {
-  Terms& terms = context.terms;
-  const bool is_of_hosts = block.sources.size() == 1 && !block.sources[0].joined.empty();
-  std::vector<TermId> values;
-  for (auto& [aggregate, result] : block.aggregates) {
-    values.push_back(result);
-    if (!is_of_hosts || aggregate.fold != Fold::percentile || !terms.is_packed(terms.type(result))) continue;
-    aggregate.term = TH_TRY(terms.only_float(aggregate.term));
-    result = TH_TRY(context.add_column({Kind::real}));
-    values.back() = TH_TRY(terms.as_quotient_if_float(result));
+Result<Flow> plan_together(Context& context, Block block) {
+  std::vector<TermId> columns = block.keys;
+  for (const Block::Aggregated& aggregate : block.aggregates) columns.push_back(aggregate.result);
+  auto [flow, plan] = TH_TRY(narrow_percentiles(context, block, [&] { return plan_grouping(context, block); }));
+  push(flow, std::move(plan));
+  return Flow{std::move(flow.tree), std::move(columns)};
+}
+
+// All parts read one snapshot, and so have the same groups. Each gives nulls for the aggregates of the others.
+Result<Flow> plan_apart(Context& context, const Block& block, std::span<const Part> parts, PlanGroups plan_groups) {
+  std::vector<Tree> trees;
+  for (const Part& part : parts) {
+    Block own{.sources = block.sources,
+              .where = block.where,
+              .is_grouped = true,
+              .keys = block.keys,
+              .carried = block.carried,
+              .aggregates = part};
+    std::vector<TermId> columns = block.keys;
+    for (const auto& [aggregate, result] : block.aggregates) {
+      const bool is_own = std::ranges::count(part, result, &Block::Aggregated::result) != 0;
+      columns.push_back(is_own ? result : TH_TRY(context.terms.constant({context.terms.type(result)})));
+    }
+    trees.push_back(TH_TRY(project(context, TH_TRY(plan_groups(context, own)), columns)).tree);
   }
-  return values;
+  Flow flow{make_tree(AppendPlan(), std::move(trees)), block.keys};
+  GroupPlan plan{places_from(0, block.keys.size())};
+  for (const auto& [aggregate, result] : block.aggregates) {
+    plan.aggregates.push_back({Fold::max, static_cast<std::uint32_t>(flow.columns.size())});
+    flow.columns.push_back(result);
+  }
+  push(flow, std::move(plan));
+  return flow;
 }
 
 }  // namespace
 
-Result<Flow> plan_joined_groups(Context& context, Block& block) {
-  const std::vector<Block::Aggregated> asked = block.aggregates;
-  std::vector<TermId> values = TH_TRY(take_floats_of_percentiles(context, block));
-  values.insert(values.begin(), block.keys.begin(), block.keys.end());
-  auto [flow, plan] = TH_TRY(narrow_percentiles(context, block, [&] { return plan_grouping(context, block); }));
-  push(flow, std::move(plan));
-  flow.columns = block.keys;
-  for (const Block::Aggregated& aggregate : block.aggregates) flow.columns.push_back(aggregate.result);
-  flow = TH_TRY(project(context, std::move(flow), values));
-  block.aggregates = asked;
-  std::ranges::transform(asked, flow.columns.begin() + std::ssize(block.keys), &Block::Aggregated::result);
-  return flow;
+Result<Flow> plan_joined_groups(Context& context, const Block& block, PlanGroups plan_groups) {
+  const std::vector<Part> parts = parts_of(context, block);
+  return parts.size() > 1 && context.surroundings.remedies().parts_groups
+             ? plan_apart(context, block, parts, plan_groups)
+             : plan_together(context, block);
 }
 
 }  // namespace th::query

@@ -19,6 +19,7 @@ struct Grouping {
 // and merges all others, until those have one value each. Such a round has all of the block's aggregates, and the count
 // below each value. So it proves its answer for its own snapshot, and the earlier ones only guide it. If writes have
 // moved a percentile to a coarse bucket meanwhile, that costs more rounds, whose fine buckets reach further.
+// Quotients are sought by their floats, and one more round sends the exact values of those that were found.
 //
 // `group` plans the block's grouping, and is called with other terms in its percentiles for each round.
 Result<Grouping> narrow_percentiles(Context& context, Block& block, absl::FunctionRef<Result<Grouping>()> group);

@@ -16,8 +16,8 @@ Result<TermId> abs(const Invocation& call) {
   Terms& terms = call.terms;
   const TermId number = TH_TRY(terms.number(call.args[0], call.name));
   const TermId zero = TH_TRY(terms.integer(0));
-  // A float's zero may be negative.
-  const TermId is_negative = TH_TRY(terms.compare(terms.type(number).is_float() ? "<=" : "<", number, zero));
+  // A float's zero may be negative. A quotient goes by its float, which even an Estimate of zero has.
+  const TermId is_negative = TH_TRY(terms.within(number, -kUnbounded, terms.type(number).is_float() ? 0 : -1));
   return terms.choose(is_negative, TH_TRY(terms.arithmetic('-', zero, number)), number);
 }
 
@@ -51,7 +51,6 @@ Result<TermId> round(const Invocation& call) {
                    kMostDigits);
   }
   if (digits >= 0) return round_as(terms, call.name, number, static_cast<int>(digits));
-  TH_TRY(terms.needs_upgrade("rounding before the point"));
   const TermId unit = TH_TRY(terms.integer(power_of_ten(static_cast<int>(-digits))));
   return terms.arithmetic('*', TH_TRY(round_as(terms, call.name, TH_TRY(terms.arithmetic('/', number, unit)), 0)),
                           unit);
@@ -64,7 +63,8 @@ Result<TermId> log(const Invocation& call) {
 }
 
 Result<TermId> div(const Invocation& call) {
-  const auto [a, b] = TH_TRY(call.terms.unify(call.args[0], call.args[1], call.name));
+  const TermId dividend = TH_TRY(call.terms.number(call.args[0], call.name));
+  const auto [a, b] = TH_TRY(call.terms.unify(dividend, TH_TRY(call.terms.number(call.args[1], call.name)), call.name));
   if (call.terms.type(a).kind != Kind::exact) return bad_sql("div takes integers or decimals");
   return call.terms.call(Function::whole_quotient, {a, b}, call.name);
 }
@@ -104,7 +104,6 @@ Result<TermId> bucket_by_bounds(const Invocation& call) {
 
 Result<TermId> width_bucket(const Invocation& call) {
   Terms& terms = call.terms;
-  TH_TRY(terms.needs_upgrade(call.name));
   if (call.args.size() == 2) return bucket_by_bounds(call);
   if (call.args.size() == 3) return bad_sql("width_bucket cannot take 3 arguments");
   const auto [value, low, high, count] = std::tuple(call.args[0], TH_TRY(terms.number(call.args[1], call.name)),

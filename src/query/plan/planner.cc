@@ -69,7 +69,7 @@ Result<> add_certain_groups(Context& context, const Block& block, Block::Certain
 
 Result<Flow> plan_groups(Context& context, Block& block) {
   std::optional<Scan> scan = as_one_scan(context, block);
-  Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block));
+  Flow flow = TH_TRY(scan ? plan_scan(context, *std::move(scan)) : plan_joined_groups(context, block, plan_groups));
   if (block.certain) TH_TRY(add_certain_groups(context, block, *block.certain, flow));
   TH_TRY(filter(context, flow, block.having));
   return flow;
@@ -105,7 +105,7 @@ std::optional<std::array<TermId, 2>> division_of(const Terms& terms, const Flow&
 Result<> sort(Context& context, const Block& block, Flow& flow) {
   SortPlan plan{.offset = block.offset, .limit = block.limit};
   std::vector<TermId> columns;
-  for (const auto [term, descending, nulls_first] : block.sorts) {
+  for (const auto [term, descending, nulls_first] : block.limit != 0 ? block.sorts : std::vector<SortTerm>()) {
     const auto division = block.is_grouped ? division_of(context.terms, flow, term) : std::nullopt;
     plan.keys.push_back({static_cast<std::uint32_t>(columns.size()), descending, nulls_first, division.has_value()});
     columns.push_back(division ? TH_TRY(context.terms.only_float(term)) : term);

@@ -1,7 +1,6 @@
 #include "query/plan/recursion.h"
 
 #include "query/plan/binder.h"
-#include "query/plan/functions.h"
 #include "query/plan/planner.h"
 #include "query/sql/refusal.h"
 
@@ -30,23 +29,6 @@ bool outgrows(const Terms& terms, const Select& start, std::size_t column, Type 
   const bool lacks_scale = is_cast ? value->name == "numeric" && value->args.size() == 1 : first.scale > 0;
   return first.kind == Kind::exact && lacks_scale && terms.is_packed({Kind::quotient}) &&
          (step.kind == Kind::quotient || (step.kind == Kind::exact && step.scale > first.scale));
-}
-
-// Whether the product of two such quotients has room.
-Result<TermId> is_short(Terms& terms, TermId id) {
-  constexpr int kMostSymbols = 80;  // Of its packed text, where each stands for 6 bits at most.
-  return terms.within(TH_TRY(call_function(terms, "length", std::array{TH_TRY(terms.packed(id))}, 0)), 0, kMostSymbols);
-}
-
-// A quotient can gain digits with every step. Once it has too many for another, it goes on with the 32 that two floats
-// hold, or with those of one if it is very small or large.
-Result<TermId> bounded(Terms& terms, TermId id) {
-  const TermId high = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.only_float(id))));
-  const TermId rest = TH_TRY(terms.arithmetic('-', id, high));
-  const TermId low = TH_TRY(terms.as_quotient_if_float(TH_TRY(terms.only_float(rest))));
-  const TermId both = TH_TRY(terms.arithmetic('+', high, low));
-  const TermId rounded = TH_TRY(terms.choose(TH_TRY(is_short(terms, high)), both, high));
-  return terms.choose(TH_TRY(is_short(terms, id)), id, rounded);
 }
 
 // Each step goes on with the rows of its own binding.
@@ -86,7 +68,6 @@ Result<std::vector<Block>> bind_recursion(Context& context, const From& from, Ou
   for (std::size_t at = 0; at < std::min(start.outputs.size(), step.outputs.size()); ++at) {
     TermId& term = step.outputs[at].term;
     term = TH_TRY(as_type_of(context, start.outputs[at].term, term));
-    if (context.terms.is_packed(columns[at].type)) term = TH_TRY(bounded(context.terms, term));
   }
   if (is_dependent) TH_TRY(tie_to_binding(context, step, from.recursion, outside->domain().value_or(Domain())));
   return std::vector{std::move(start), std::move(step)};

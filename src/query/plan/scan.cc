@@ -24,6 +24,8 @@ class ScanPlanner {
     stage_.is_joined = scan_.is_joined;
     stage_.may_prune = scan_.may_prune;
     stage_.may_be_windowed = scan_.may_be_windowed;
+    stage_.may_be_parted = scan_.may_be_parted;
+    stage_.may_add_floats = scan_.may_add_floats;
     stage_.is_looked_up = context.is_in_lookup;
   }
 
@@ -75,8 +77,7 @@ class ScanPlanner {
                (contains(schema.primary_key, column->id) || contains(schema.indexes, column->id));
       };
       stage_.may_prune = true;
-      if (context_.surroundings.remedies().prunes ||
-          (context_.level >= kPartitionLevel && std::ranges::any_of(scan_.aggregates, has_many_values)))
+      if (context_.surroundings.remedies().prunes || std::ranges::any_of(scan_.aggregates, has_many_values))
         by_partition_.extremes.push_back(tally);
     }
   }
@@ -108,7 +109,7 @@ class ScanPlanner {
     const TermId term = of_rows(aggregate.term);
     if (!aggregate.needs_values(terms_))
       return {aggregate.fold, 0, place_measure({aggregate.fold, term}, aggregate.once), aggregate.unrounded};
-    const bool is_of_census = aggregate.fold <= Fold::sum && context_.level >= kPartitionLevel;
+    const bool is_of_census = aggregate.fold <= Fold::sum;
     const auto [found, is_new] = by_values_.try_emplace({term, is_of_census}, tallies.size());
     const std::uint32_t number = found->second;
     if (is_new) {
@@ -191,7 +192,7 @@ class ScanPlanner {
 bool counts_keys(const Context& context, const Aggregate& aggregate, TermId partition_key) {
   const Term& term = context.terms[aggregate.term];
   const bool is_filtered = term.op == Op::choose && context.terms[term.args[2]].op == Op::null;
-  return context.level >= kPartitionLevel && aggregate.fold == Fold::count && aggregate.distinct &&
+  return aggregate.fold == Fold::count && aggregate.distinct &&
          (is_filtered ? term.args[1] : aggregate.term) == partition_key;
 }
 

@@ -25,8 +25,10 @@ struct Scan {
   bool lists_rows = false;
   bool folds_zeros = false;  // Its keys are those of a GROUP BY. Otherwise floats among them keep the sign of a zero.
   bool is_joined = false;    // On the coordinator.
-  bool may_prune = false;    // See StagePlan, also for the next.
+  bool may_prune = false;    // See StagePlan, also for the next three.
   bool may_be_windowed = false;
+  bool may_be_parted = false;
+  bool may_add_floats = false;
 
   // Hosts may leave out the groups that fail these, or that are not among the first `limit`.
   std::vector<TermId> having;

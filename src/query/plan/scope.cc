@@ -26,7 +26,9 @@ Result<> Outside::open_domain() {
 
 Result<TermId> Outside::find(const Syntax& name) {
   const Scope::Found found = sees_tables_ ? TH_TRY(scope_.find(name)) : Scope::Found();
-  return pass_in(TH_TRY(found.column != nullptr ? scope_.term_of(found) : scope_.find_outside(name, sees_tables_)));
+  if (found.column == nullptr) return pass_in(TH_TRY(scope_.find_outside(name, sees_tables_)));
+  const TermId column = TH_TRY(scope_.term_of(found));
+  return pass_in(sets_ != nullptr ? sets_->find({spell_column(column, found.column->name)}).value_or(column) : column);
 }
 
 Result<TermId> Outside::pass_in(TermId outer) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ingest/formats/column_names.h"
-#include "query/plan/block.h"
+#include "query/plan/grouping_sets.h"
 
 namespace th::query {
 
@@ -10,9 +10,9 @@ class Scope;
 // What a nested SELECT sees of the one round it.
 class Outside {
  public:
-  // One in FROM sees the tables beside it only if it is LATERAL.
-  Outside(Context& context, Scope& scope, bool sees_tables)
-      : context_(context), scope_(scope), sees_tables_(sees_tables) {}
+  // One in FROM sees the tables beside it only if it is LATERAL. Above `sets`, a column means its key.
+  Outside(Context& context, Scope& scope, bool sees_tables, const GroupingSets* sets = nullptr)
+      : context_(context), scope_(scope), sees_tables_(sees_tables), sets_(sets) {}
 
   // From now on, an outer name stands for a column of the domain.
   Result<> open_domain();
@@ -29,6 +29,7 @@ class Outside {
   Context& context_;
   Scope& scope_;
   const bool sees_tables_;
+  const GroupingSets* const sets_;
   bool is_used_ = false;
   std::optional<Domain> domain_;
 };

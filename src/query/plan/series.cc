@@ -101,7 +101,6 @@ bool is_series(std::string_view function) {
 }
 
 Result<TermId> series_size(Terms& terms, const std::string& function, std::span<const TermId> args) {
-  TH_TRY(terms.needs_upgrade(function));
   if (function == kWhat) return range_size(terms, TH_TRY(range_of(terms, args)));
   return terms.call(Function::array_size, {TH_TRY(array_at(terms, function, args))}, function);
 }

@@ -4,6 +4,7 @@
 #include "query/plan/binder.h"
 #include "query/plan/dependent.h"
 #include "query/plan/derived.h"
+#include "query/plan/interval_days.h"
 #include "query/plan/recursion.h"
 #include "query/plan/series.h"
 #include "query/plan/windows.h"
@@ -13,6 +14,7 @@ namespace th::query {
 namespace {
 
 using Names = std::vector<Scope::Name>;
+using Value = decltype(Scope::Name::value);
 using Outputs = std::vector<Block::Output>;
 
 bool is_left(const From& from) { return from.join == From::Join::left || from.join == From::Join::swapped; }
@@ -45,9 +47,10 @@ class SourceBinder {
     const std::array outputs{sides[0].outputs, sides[1].outputs};
     const Source& source =
         block_.sources.emplace_back(TH_TRY(full_join_source(context_, std::move(sides[0]), std::move(sides[1]))));
-    TH_TRY(name_outputs(left, outputs[0], source.columns));
+    const std::vector<Value> values(source.columns.begin(), source.columns.end());
+    TH_TRY(name_outputs(left, outputs[0], values));
     const std::size_t first_own = scope_.tables();
-    TH_TRY(name_outputs(right, outputs[1], std::span(source.columns).subspan(outputs[0].size())));
+    TH_TRY(name_outputs(right, outputs[1], std::span(values).subspan(outputs[0].size())));
     std::vector<TermId> on = TH_TRY(bind_conditions(right, first_own));
     if (!std::ranges::all_of(on, [&](TermId id) { return context_.rests_within(id, only(source.owner)); }))
       return unsupported("a subquery or an outer column in the condition of a FULL JOIN");
@@ -97,7 +100,7 @@ class SourceBinder {
   }
 
   // They have the values of `columns`, unless they were flattened. A join in brackets gives several tables.
-  Result<> name_outputs(const From& from, const Outputs& outputs, std::span<const Term> columns = {}) {
+  Result<> name_outputs(const From& from, const Outputs& outputs, std::span<const Value> columns = {}) {
     Names names;
     for (std::size_t at = 0; at < outputs.size(); ++at) {
       const Block::Output& output = outputs[at];
@@ -204,12 +207,43 @@ class SourceBinder {
         if (terms_[branch.outputs[at].term].nullable) outputs[at].term = branch.outputs[at].term;
       }
     }
+    const std::map<std::size_t, std::size_t> days = TH_TRY(add_days(from, branches));
     Source& source = block_.sources.emplace_back(
         TH_TRY(outside.domain() ? dependent_source(context_, std::move(branches), *outside.domain(), is_left(from))
                                 : derived_source(context_, std::move(branches), is_left(from))));
     source.operation = from.operation;
     source.recursion = from.recursion;
-    return name_outputs(from, outputs, source.columns);
+    std::vector<Value> values(source.columns.begin(), source.columns.end());
+    for (const auto [column, of_days] : days) {
+      const TermId length_us = TH_TRY(terms_.retype(TH_TRY(terms_.add(source.columns[column])), Type()));
+      values[column] = TH_TRY(as_interval(terms_, length_us, TH_TRY(terms_.add(source.columns[of_days]))));
+    }
+    return name_outputs(from, outputs, values);
+  }
+
+  // Intervals whose lengths do not tell their days get a further column, unless that would tell equal rows apart. Gives
+  // its place by theirs.
+  Result<std::map<std::size_t, std::size_t>> add_days(const From& from, std::span<Block> branches) {
+    std::map<std::size_t, std::size_t> places;
+    const std::size_t width = branches[0].outputs.size();
+    const auto is_plain = [&](const Block& branch) { return !branch.distinct && branch.outputs.size() == width; };
+    if (from.recursion != 0 || from.operation != SetOperation::union_all || !std::ranges::all_of(branches, is_plain))
+      return places;
+    for (std::size_t at = 0; at < width; ++at) {
+      std::vector<TermId> own;
+      for (const Block& branch : branches) own.push_back(branch.outputs[at].term);
+      const auto is_interval = [this](TermId id) { return terms_.type(id).kind == Kind::interval; };
+      if (!std::ranges::all_of(own, is_interval) || lengths_tell_days(terms_, own)) continue;
+      std::vector<TermId> days;
+      for (const TermId id : own) {
+        if (const std::optional<TermId> known = TH_TRY(days_of(terms_, id))) days.push_back(*known);
+      }
+      if (days.size() != own.size()) continue;
+      places[at] = branches[0].outputs.size();
+      for (std::size_t branch = 0; branch < days.size(); ++branch)
+        branches[branch].outputs.push_back({"", days[branch]});
+    }
+    return places;
   }
 
   // An order that the outer SELECT does not change is kept.

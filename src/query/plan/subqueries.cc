@@ -43,8 +43,8 @@ class Subquery {
     const Source& source = block_.sources[0];
     const bool lists_rows = takes_first_ && !block_.is_grouped && block_.sources.size() == 1 && source.is_stored();
     const auto is_own = [&](TermId id) { return context_.rests_within(id, only(source.owner)); };
-    return !lists_rows || source.is_prepared() || context_.level < kPartitionLevel ||
-           !std::ranges::all_of(block_.where, is_own) || !TH_TRY(has_too_many_rows(context_, source, block_.where));
+    return !lists_rows || source.is_prepared() || !std::ranges::all_of(block_.where, is_own) ||
+           !TH_TRY(has_too_many_rows(context_, source, block_.where));
   }
 
   Result<TermId> exists() {
@@ -263,7 +263,7 @@ class Subquery {
     const TermId output = block_.outputs[0].term;
     const Type type = terms_.type(output);
     block_.limit = std::min(block_.limit, most_rows);
-    const bool hides_days = type.kind == Kind::interval && !lengths_tell_days(terms_, output);
+    const bool hides_days = type.kind == Kind::interval && !lengths_tell_days(terms_, {output});
     const std::optional<TermId> days = hides_days ? TH_TRY(days_of(terms_, output)) : std::nullopt;
     const std::size_t column_of_days = block_.outputs.size();
     if (days) {

@@ -17,8 +17,6 @@ using abi::Wide;
 constexpr Type kBoolean{Kind::boolean};
 constexpr Type kReal{Kind::real};
 constexpr Type kQuotient{Kind::quotient};
-// Before it, hosts know no Op::call, and a quotient is only its float.
-constexpr Level kLevelOfQuotients = 3;
 // For one operation on constants, of which the dearest is a LIKE.
 constexpr Allowance kFoldingAllowance{.budget = {.cpu_ms = 20}, .time_left = 1h};
 
@@ -149,8 +147,6 @@ Result<TermId> Terms::add(Term term) {
   if (!term.args.empty() && term.type != kQuotient && !has_unknown_days(term) &&
       facts_of(term, terms_, facts_).is_fixed)
     term = TH_TRY(fold(std::move(term)));
-  if (term.type.kind == Kind::interval && !term.args.empty()) TH_TRY(needs_upgrade("an interval that is not constant"));
-  if (term.type == kQuotient) TH_TRY(needs_upgrade("this exact arithmetic"));
   if (const auto found = std::ranges::find(terms_, term); found != terms_.end())
     return static_cast<TermId>(found - terms_.begin());
   if (terms_.size() == kMostTerms) return bad_sql("it is too long: it may have {} different terms", kMostTerms);
@@ -205,13 +201,7 @@ Result<TermId> Terms::constant(Constant constant) {
   if (!has_zone()) constant.days = 0;
   if (!is_packed(constant.type) || !constant.value || constant.is_unknown()) return add(term_of(std::move(constant)));
   constant.type = kText;
-  return call(Function::unpack_quotient, {TH_TRY(add(term_of(std::move(constant))))}, "a quotient",
-              {.type = kQuotient});
-}
-
-Result<> Terms::needs_upgrade(std::string_view what) const {
-  if (level_ >= kLevelOfQuotients) return {};
-  return fail(Code::bad_request, "unsupported_sql", "{} is not supported until the upgrade has finished", what);
+  return unpacked(TH_TRY(add(term_of(std::move(constant)))));
 }
 
 Result<TermId> Terms::call(Function function, std::vector<TermId> args, std::string_view what, Term rest) {
@@ -221,7 +211,6 @@ Result<TermId> Terms::call(Function function, std::vector<TermId> args, std::str
     if (letters[at] == 'a' && type(args[at]).kind != Kind::text) args[at] = TH_TRY(convert(args[at], kText, what));
     if (wanted) args[at] = TH_TRY(wanted->is_time() ? time(args[at], what) : convert(args[at], *wanted, what));
   }
-  if (!std::ranges::all_of(args, [this](TermId arg) { return facts_[arg].is_fixed; })) TH_TRY(needs_upgrade(what));
   rest.op = Op::call;
   if (rest.type.kind != Kind::local_time) rest.type = type_of_letter(letters.back()).value_or(rest.type);
   rest.args = std::move(args);
@@ -250,6 +239,10 @@ Result<TermId> Terms::as_quotient_if_float(TermId id) {
 Result<TermId> Terms::packed(TermId id) {
   if (!is_packed(type(id))) return id;
   return add({.op = Op::call, .type = kText, .args = {id}, .low = {std::to_underlying(Function::pack_quotient)}});
+}
+
+Result<TermId> Terms::unpacked(TermId id) {
+  return call(Function::unpack_quotient, {id}, "a quotient", {.type = kQuotient});
 }
 
 Result<TermId> Terms::local(TermId id, std::string_view what) {
@@ -415,8 +408,7 @@ Result<TermId> Terms::unguarded_arithmetic(char sign, TermId a, TermId b) {
   };
   if (sign == '*' && (outgrows(a, b) || outgrows(b, a))) a = TH_TRY(convert(a, kQuotient, what));
   if (type(a).kind == Kind::exact && type(b).kind == Kind::exact && (sign == '*' || sign == '/')) {
-    const Type quotient = level_ >= kLevelOfQuotients ? kQuotient : kReal;
-    if (sign == '/') return add({.op = Op::divide, .type = quotient, .args = {a, b}, .low = {1}});
+    if (sign == '/') return add({.op = Op::divide, .type = kQuotient, .args = {a, b}, .low = {1}});
     const int scale = type(a).scale + type(b).scale;
     if (scale > kMostDigits) return bad_sql("a product may have {} digits after the point", kMostDigits);
     return add({.op = Op::multiply, .type = {Kind::exact, static_cast<std::uint8_t>(scale)}, .args = {a, b}});

@@ -62,8 +62,6 @@ class Terms {
   Result<TermId> null() { return constant({}); }
 
   Level level() const { return level_; }
-  // An error while hosts of the release before may have to compute it.
-  Result<> needs_upgrade(std::string_view what) const;
   // Converts the arguments to the function's types. `rest` has its parameters, and its type where that varies.
   Result<TermId> call(Function function, std::vector<TermId> args, std::string_view what, Term rest = {});
   // The same cells, which are neither floats nor texts, as another such type.
@@ -77,6 +75,9 @@ class Terms {
   bool is_packed(Type type) const { return type.kind == Kind::quotient && level_ >= kPinningLevel; }
   // That text. Any other value stays as it is.
   Result<TermId> packed(TermId id);
+  Result<TermId> unpacked(TermId id);
+  // The same value. If it is a quotient, it leaves its hosts as that text, and not as what it is made of.
+  Result<TermId> whole(TermId id) { return is_packed(type(id)) ? unpacked(TH_TRY(packed(id))) : id; }
 
   // Instants and local times are two types, which the session's zone converts. In UTC they have equal cells.
   bool has_zone() const { return !transitions_.empty(); }

@@ -55,7 +55,6 @@ Result<TermId> scale(Terms& terms, char sign, TermId interval, TermId factor) {
   const Constant times = terms.constant_at(factor).value_or(Constant());
   if (parts.months != 0 && (sign != '*' || (times.type != Type() && !times.is_unknown())))
     return months_only_as_constants();
-  if (sign == '/') TH_TRY(terms.needs_upgrade("the division of an interval"));
   const TermId length = TH_TRY(terms.arithmetic(sign, TH_TRY(terms.retype(parts.rest, Type())), factor));
   const TermId whole = TH_TRY(terms.to_exact(TH_TRY(terms.as_quotient_if_float(length)), 0));
   const Int128 count = std::clamp<Int128>(times.value.value_or(0), INT64_MIN, INT64_MAX);
@@ -92,7 +91,10 @@ Result<TermId> add_months(Terms& terms, TermId time, TermId count) {
   const Type type = type_after_a_shift(terms, time);
   const TermId local = TH_TRY(terms.call(Function::add_months, {TH_TRY(terms.local(time, "+")), count}, "adding months",
                                          {.type = terms.has_zone() ? kLocalTime : type}));
-  return terms.convert(local, type, "+");
+  const TermId moved = TH_TRY(terms.convert(local, type, "+"));
+  if (!terms.has_zone() || type != kInstant) return moved;
+  // Without months, a time in an hour that is repeated keeps its offset.
+  return terms.choose(TH_TRY(terms.compare("=", count, TH_TRY(terms.integer(0)))), time, moved);
 }
 
 Result<TermId> add_length(Terms& terms, int sign, TermId time, TermId length_us) {

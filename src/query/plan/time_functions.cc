@@ -67,7 +67,11 @@ Result<TermId> date_trunc(const Invocation& call) {
 Result<TermId> time_bucket(const Invocation& call) {
   Terms& terms = call.terms;
   const Constant width = TH_TRY(terms.read(terms.constant_at(call.args[0]).value_or(Constant()), kInterval));
-  std::vector<TermId> times = TH_TRY(terms.reread_together(call.args.subspan(1)));
+  std::vector<TermId> times(call.args.begin() + 1, call.args.end());
+  // It takes no date, so its origin is none.
+  if (call.name == "date_bin" && terms.type(times[0]).kind == Kind::date)
+    times.back() = TH_TRY(terms.reread(times.back(), terms.type_for_dates()));
+  times = TH_TRY(terms.reread_together(times));
   for (TermId& time : times) time = TH_TRY(terms.time(time, call.name));
   const auto has_type = [&](Kind kind) {
     return std::ranges::any_of(times, [&](TermId id) { return terms.type(id).kind == kind; });
@@ -347,7 +351,6 @@ std::span<const Builtin> time_functions() { return kBuiltins; }
 Result<TermId> time_of_day(Terms& terms, TermId time) {
   constexpr std::string_view kWhat = "a cast to time";
   if (!terms.type(time).is_time()) return terms.convert(time, {Kind::time_of_day}, kWhat);
-  TH_TRY(terms.needs_upgrade(kWhat));
   time = TH_TRY(terms.local(time, kWhat));
   return terms.add({.op = Op::subtract, .type = {Kind::time_of_day}, .args = {time, TH_TRY(date_of(terms, time))}});
 }

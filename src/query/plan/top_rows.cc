@@ -46,7 +46,6 @@ Result<std::optional<abi::Ordering>> find_top_rows(Context& context, Scan& scan,
   if (scan.sorts.empty() && time != kNoTerm) scan.sorts.push_back({time, /*descending=*/true});
   std::vector<std::uint32_t> flipped;
   std::vector<TermId> keys = TH_TRY(keys_of(terms, scan.sorts, flipped));
-  if (!flipped.empty() && context.level < kPartitionLevel) return std::nullopt;
   std::vector<TermId> readable = keys;
   for (const std::uint32_t place : flipped) readable[place] = kNoTerm;
   // With the partition key, no group is in two partitions.
@@ -63,7 +62,7 @@ Result<std::optional<abi::Ordering>> find_top_rows(Context& context, Scan& scan,
     return ordering;
   }
   ordering.local = true;
-  if (context.level >= kPartitionLevel) by_partition = {.best_rows = ordering.keep, .descending = std::move(flipped)};
+  by_partition = {.best_rows = ordering.keep, .descending = std::move(flipped)};
   return ordering;
 }
 

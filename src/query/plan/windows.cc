@@ -53,7 +53,7 @@ class WindowBinder final : public AggregatedRows {
   bool have_key(TermId id) const override { return contains(binder_.keys(), id); }
 
   Result<TermId> add(Aggregate aggregate, Term result) override {
-    if (!aggregate.adds_up()) return unsupported("this aggregate as a window function");
+    if (!aggregate.has_window()) return unsupported("this aggregate as a window function");
     return make({WindowFunction::fold, aggregate.fold, 0, 0, frame_}, aggregate.term, result.type, result.nullable,
                 bits_of(aggregate.fold, context_.bits_of(aggregate.term)));
   }
@@ -216,9 +216,7 @@ bool keeps_partitions_whole(const Context& context, const Block& block, TermId c
 
 void move_windows_to_hosts(Context& context, Block& block, Owner select) {
   Source& source = block.sources[0];
-  if (context.level < kPartitionLevel || block.is_grouped || block.sources.size() != 1 || !source.is_stored() ||
-      source.has_windows)
-    return;
+  if (block.is_grouped || block.sources.size() != 1 || !source.is_stored() || source.has_windows) return;
   const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
   const auto is_partition_key = [&](TermId id) { return context.input_of(id).is_partition_key; };
   std::vector<TermId> moved;
@@ -242,18 +240,22 @@ void move_windows_to_hosts(Context& context, Block& block, Owner select) {
 
 Result<> groups_as_windows(Context& context, Block& block) {
   const Source& source = block.sources[0];
-  if (context.level < kPartitionLevel || block.sources.size() != 1 || !source.is_stored() || source.is_prepared() ||
-      !block.takes_conditions() || block.distinct)
+  if (block.sources.size() != 1 || !source.is_stored() || source.is_prepared() || !block.takes_conditions() ||
+      block.distinct)
     return {};
   const auto is_own = [&](TermId id) { return context.rests_within(id, only(source.owner)); };
+  const Remedies remedies = context.surroundings.remedies();
   const auto is_window = [&](const Block::Aggregated& each) {
-    return each.aggregate.adds_up() && is_own(each.aggregate.term);
+    // A sum of quotients goes back to its one aggregate for this.
+    const bool may_be_one =
+        each.aggregate.fold == Fold::unrounded_sum && remedies.adds_floats && !remedies.windows_groups;
+    return (each.aggregate.has_window() || may_be_one) && is_own(each.aggregate.term);
   };
   block.may_be_windowed =
       std::ranges::any_of(block.keys, [&](TermId id) { return context.input_of(id).is_partition_key; }) &&
       std::ranges::all_of(block.keys, is_own) && std::ranges::all_of(block.where, is_own) &&
       std::ranges::all_of(block.aggregates, is_window) && !has_lookups(context, block);
-  if (!block.may_be_windowed || !context.surroundings.remedies().windows_groups) return {};
+  if (!block.may_be_windowed || !remedies.windows_groups) return {};
   const Owner select = TH_TRY(context.new_owner());
   std::map<TermId, TermId> replaced;
   for (const auto& [aggregate, result] : block.aggregates) {

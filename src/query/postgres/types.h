@@ -15,6 +15,7 @@ inline constexpr Oid kInt8 = 20;
 inline constexpr Oid kInt2 = 21;
 inline constexpr Oid kInt2Vector = 22;
 inline constexpr Oid kInt4 = 23;
+inline constexpr Oid kRegProc = 24;
 inline constexpr Oid kText = 25;
 inline constexpr Oid kOid = 26;
 inline constexpr Oid kJson = 114;
@@ -48,7 +49,7 @@ inline constexpr std::array kPgTypes{
     PgType{oid::kInt2, "int2", 2, 'N', 1005, "smallint"},
     PgType{oid::kInt2Vector, "int2vector", -1, 'A', 1006},
     PgType{oid::kInt4, "int4", 4, 'N', 1007, "integer"},
-    PgType{24, "regproc", 4, 'N', 1008},
+    PgType{oid::kRegProc, "regproc", 4, 'N', 1008},
     PgType{oid::kText, "text", -1, 'S', 1009},
     PgType{oid::kOid, "oid", 4, 'N', 1028},
     PgType{oid::kJson, "json", -1, 'U', 199},

@@ -29,10 +29,10 @@ void append_float(std::string& out, double number) {
 }  // namespace
 
 bool is_object_name(Type type) {
-  return type.kind == Kind::text && type.scale >= kRegClass.scale && type.scale <= kRegRole.scale;
+  return type == kRegProc || (type.kind == Kind::text && type.scale >= kRegClass.scale && type.scale <= kRegRole.scale);
 }
 
-bool is_array(Type type) { return type.kind == Kind::text && type.scale >= kVector.scale; }
+bool is_array(Type type) { return type.kind == Kind::text && type.scale >= kVector.scale && type != kRegProc; }
 
 Type array_of(Type element) {
   const Kind kind = element.is_float() ? Kind::real : element.kind == Kind::unknown ? Kind::text : element.kind;

@@ -21,6 +21,8 @@ inline constexpr Type kPlacedElement{Kind::text, 6};
 inline constexpr Type kVector{Kind::text, 7};
 // An array of the numbers of objects. Drivers know this type, and must look up those of other integers.
 inline constexpr Type kOids{Kind::text, 8};
+// The name of a function, which is like that of any other object.
+inline constexpr Type kRegProc{Kind::text, 9};
 
 bool is_object_name(Type type);
 bool is_array(Type type);

@@ -14,6 +14,7 @@
 #include "query/run/constant.h"
 #include "query/run/folds.h"
 #include "query/run/number_text.h"
+#include "query/run/quotient_sum.h"
 #include "query/run/strings.h"
 #include "query/run/structured_calls.h"
 #include "query/run/time_text.h"
@@ -25,7 +26,7 @@ namespace {
 using enum Function;
 
 // In the order of Function.
-constexpr std::array<std::string_view, std::to_underlying(unpack_quotient) + 1> kSignatures{
+constexpr std::array<std::string_view, std::to_underlying(sum_of_floats) + 1> kSignatures{
     // Of times.
     "tt", "tt", "tit", "iiid", "ts",
     // Of any type.
@@ -39,7 +40,7 @@ constexpr std::array<std::string_view, std::to_underlying(unpack_quotient) + 1> 
     "aa", "*s", "aa", "ai", "aib", "ais", "*ai", "ass", "aaa", "aiia", "aab", "ssa", "ia", "ai", "ii", "*s", "ss", "sa",
     "*a", "iii", "iii", "ss", "ssss", "ff",
     // Of quotients.
-    "ns", "sn"};
+    "ns", "sn", "nf", "sffs"};
 
 // Bounds the time that one byte of a string takes. \p{L} alone has over a thousand.
 constexpr int most_expression_steps(Level level) { return level >= kPinningLevel ? 10'000 : 1000; }
@@ -227,6 +228,11 @@ Call::~Call() = default;
 std::optional<Int128> Call::operator()(const Arguments& args, std::string& out) {
   const auto is_long = [](const Argument& one) { return one.text.size() > kMostCopiedBytes; };
   if (std::ranges::any_of(args, is_long) && !reads_in_place(function_)) return std::nullopt;
+  if (function_ == sum_of_floats) {
+    const auto limbs = read_real_sum(args[0].text);
+    const bool fits = limbs && append_sum_of_floats(out, *limbs, real_of(args[1].cell), real_of(args[2].cell));
+    return fits ? std::optional<Int128>(0) : std::nullopt;
+  }
   if (structured_) return (*structured_)(args, out);
   if (function_ < to_text) return of_times(args, out);
   if (function_ < covariance) return of_any(args, out);

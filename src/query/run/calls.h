@@ -97,9 +97,11 @@ enum class Function : std::uint8_t {
   md5,
   translate,
   to_float4,
-  // These two are in packing_step.h. No plan has them before level 4.
+  // No plan has the rest before level 4. The first three are in packing_step.h.
   pack_quotient,
   unpack_quotient,
+  quotient_rest,  // What its float leaves out.
+  sum_of_floats,  // A packed sum of quotients. See append_sum_of_floats().
 };
 
 // A letter for each argument, and last one for the result: `s` is a string, `i` an integer, `f` a float, `b` a boolean,

@@ -178,8 +178,9 @@ Result<Constant> constant_of(const Literal& literal) {
 }
 
 Type type_for_quoted(Type one, Type other) {
-  const bool yields = one == kText || one.kind == Kind::unknown || (one.kind == Kind::date && other.is_time());
-  return yields ? other : one;
+  const bool is_narrower_time = one.is_time() && other.is_time() && (one.kind == Kind::date || other == kInstant);
+  const bool is_narrower_number = one.is_number() && other.is_number() && (one == Type() || other.kind == Kind::real);
+  return one == kText || one.kind == Kind::unknown || is_narrower_time || is_narrower_number ? other : one;
 }
 
 Result<Constant> read_as(Constant constant, Kind kind, Zone zone) {

@@ -280,10 +280,12 @@ bool suits(const Term& term, std::span<const Type> args, std::span<const Type> i
 }  // namespace
 
 std::unexpected<Error> overflow() {
-  return fail(Code::budget, "overflow",
-              "a value of the query passes 120 bits, or 64 where it sorts rows, or a function or a cast has no result "
-              "for it, as for a division by zero, the root of a negative number, an infinity in JSON, or a string of "
-              "over 4096 bytes; or a quotient passes 1,000 bits, which a cast to double precision avoids");
+  return fail(
+      Code::budget, "overflow",
+      "a value of the query passes 120 bits, or 64 where it sorts rows, or a function or a cast has no result "
+      "for it, as for a division by zero, the root of a negative number, an infinity in JSON, or a string of "
+      "over 4096 bytes; or the answer depends on the last digits of a very long quotient, such as a sum with many "
+      "divisors, which rounding it to fewer digits or dividing as double precision avoids");
 }
 
 std::unexpected<Error> list_too_long() {

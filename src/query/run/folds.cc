@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "query/run/arrays.h"
+#include "query/run/quotient_sum.h"
 
 namespace th::query {
 namespace {
@@ -108,6 +109,19 @@ class Folder {
     return {};
   }
 
+  Result<> append_quotient_sum(std::span<const Row> rows, ColumnBuilder& out, Work& work) const {
+    QuotientSum sum;
+    for (const Row row : rows) {
+      TH_TRY(work.spend(QuotientSum::kCellsOfAStep));
+      sum.add(values_.text_at(row), weight_of(row));
+    }
+    std::string text;
+    const std::uint8_t flags = sum.append_packed(text);
+    if (flags == 0) return out.append_text(text);
+    out.append(0, flags);
+    return {};
+  }
+
   Int128 weight_of(Row row) const { return weights_ != nullptr ? weights_->cells[row] : 1; }
 
  private:
@@ -133,8 +147,8 @@ Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grou
   TH_TRY(check_values(values));
   if (weights != nullptr) TH_TRY(check_values(*weights));
   TH_TRY(work.hold((grouped.group_of.size() + grouped.groups) * sizeof(Row)));
-  const bool picks = fold == Fold::min || fold == Fold::max || fold >= Fold::percentile;
-  const bool adds_reals = !picks && fold != Fold::count && values.type.kind != Kind::exact;
+  const bool picks = fold == Fold::min || fold == Fold::max || fold == Fold::percentile || fold == Fold::mode;
+  const bool adds_reals = (fold == Fold::sum || fold == Fold::unrounded_sum) && values.type.kind != Kind::exact;
   const Type type = fold == Fold::count           ? Type()
                     : fold == Fold::unrounded_sum ? Type{Kind::text}
                     : adds_reals                  ? Type{Kind::real}
@@ -146,7 +160,8 @@ Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grou
     const std::span<const Row> rows = members.of(group);
     TH_TRY(work.spend(rows.size() + (adds_reals ? abi::RealSum::kLimbs : 0)));
     if (!picks) {
-      TH_TRY(folder.append_sum(fold, rows, folded));
+      TH_TRY(fold == Fold::quotient_sum ? folder.append_quotient_sum(rows, folded, work)
+                                        : folder.append_sum(fold, rows, folded));
       continue;
     }
     rows.empty() ? folded.append(0, kNull) : folded.append(folder.one_of(fold, pick, rows));
@@ -192,6 +207,11 @@ std::optional<double> covariance_of(std::string_view sums, std::string_view prod
       !add_spelled(limbs[1], sums.substr(end), 1) || !add_spelled(limbs[2], products, 1))
     return std::nullopt;
   return nearest_covariance(limbs[0], limbs[1], limbs[2], count, divisor);
+}
+
+std::optional<Limbs> read_real_sum(std::string_view spelled) {
+  Limbs limbs{};
+  return add_spelled(limbs, spelled, 1) ? std::optional(limbs) : std::nullopt;
 }
 
 std::string spell_real_sum(const Limbs& limbs) {

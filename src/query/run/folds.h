@@ -23,6 +23,8 @@ Result<Values> fold_into_lists(Type type, std::string_view separator, const Valu
 
 // A sum of floats that is not yet rounded, as bytes.
 std::string spell_real_sum(const abi::RealSum::Limbs& limbs);
+// Safe on any bytes.
+std::optional<abi::RealSum::Limbs> read_real_sum(std::string_view spelled);
 // Stands between two of those. It spells a limb of zero, which neither has.
 inline constexpr std::string_view kBetweenSums{"\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0", 1 + sizeof(Int128)};
 // Rounded once, from two such sums of values and one of their products. Nothing if there are too few values.

@@ -28,16 +28,21 @@ struct Fraction {
   explicit operator bool() const { return denominator != 0; }
 };
 
-// Exact arithmetic for one batch. Its arguments must be numbers. A result is none if it divides by zero, or if it
-// has no room. One thread.
+// Exact arithmetic for one batch. Its arguments must be numbers. A result that is too long becomes an Estimate.
+// It is none if it divides by zero, if it has no room, or if it depends on the digits that were cut. One thread.
 class Fractions {
  public:
+  // Of either part, so that every fraction is within the range of floats.
+  static constexpr unsigned kMostBits = 1000;
+  // At most this share of a number is missing from its nearest() and its rest_of().
+  static constexpr double kErrorOfARest = 0x1p-102;
+
   Fractions();
   ~Fractions();
 
   // Ends all that it has made.
   void clear();
-  // Whether a result has had no room since this was last asked.
+  // Whether a result has had no room, or too few digits, since this was last asked.
   bool take_overflow() { return std::exchange(has_overflown_, false); }
   // Of those that pass 64 bits, which take a hundred times as long.
   std::size_t long_count() const;
@@ -45,8 +50,7 @@ class Fractions {
   Fraction of_decimal(Int128 units, int scale);
   // The decimal that a float prints as.
   Fraction of_printed(double number);
-  // A text that is the same for equal numbers, and whose bytes sort as the numbers do. It has the terms of the
-  // continued fraction, of which every second one sorts the other way.
+  // See ratio.h.
   void append_packed(std::string& out, Fraction a) const;
   // Safe on any bytes.
   Fraction of_packed(std::string_view text);
@@ -57,13 +61,18 @@ class Fractions {
   // Of a result of round(), without its point. Nothing if that passes kUnbounded.
   std::optional<Int128> units_of(Fraction rounded) const;
   double nearest(Fraction a) const;
-  std::strong_ordering compare(Fraction a, Fraction b) const;
+  // See estimate.h.
+  bool has_float(Fraction a) const;
+  // What nearest() leaves out.
+  std::optional<double> rest_of(Fraction a) const;
+  std::strong_ordering compare(Fraction a, Fraction b);
 
  private:
   struct Longs;
 
   template <class Ratio>
-  Fraction keep(Ratio ratio);
+  Fraction keep(Ratio ratio, double error = 0);
+  Fraction overflow();
 
   std::unique_ptr<Longs> longs_;
   bool has_overflown_ = false;

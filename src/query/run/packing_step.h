@@ -5,21 +5,22 @@
 
 namespace th::query {
 
-// A quotient's cell is only its float, so it leaves its expression as a text: see Fractions::append_packed(). Keys,
+// A quotient's cell is only its float, so it leaves its expression as a text: see append_packed(). Keys,
 // joins, sorts, extremes and windows then treat it as any other string, and are exact.
 //
-// Computes Function::pack_quotient or its reverse for each batch.
+// Computes Function::pack_quotient, its reverse or Function::quotient_rest for each batch.
 template <class Number>
 class PackingStep {
  public:
   static bool applies(const Term& term) {
-    return is_call(term, Function::pack_quotient) || is_call(term, Function::unpack_quotient);
+    return is_call(term, Function::pack_quotient) || is_call(term, Function::unpack_quotient) ||
+           is_call(term, Function::quotient_rest);
   }
 
   PackingStep(const Term& term, Fractions& fractions, Meter& meter)
       : term_(term), fractions_(fractions), meter_(meter) {}
 
-  // `exact` is null if it packs. Gives whether it has set a flag.
+  // `exact` is null unless it unpacks. Gives whether it has set a flag.
   Result<bool> run(std::span<const Cells<Number>> cells, std::span<Number> values, std::uint8_t* flags, Fraction* exact,
                    Dictionaries& dictionaries) {
     constexpr std::uint64_t kUnitsOfAValue = 500;
@@ -29,7 +30,9 @@ class PackingStep {
     for (std::size_t at = 0; at < values.size(); ++at) {
       flags[at] = given.flags[at];
       values[at] = 0;
-      if (flags[at] == 0 && exact == nullptr) {
+      if (flags[at] == 0 && term_.type.kind == Kind::real) {
+        flags[at] = take_rest(given.fractions[at], values[at]);
+      } else if (flags[at] == 0 && exact == nullptr) {
         flags[at] = pack(given.fractions[at], dictionaries.codes, values[at]);
       } else if (flags[at] == 0) {
         const bool repeats = at != 0 && flags[at - 1] == 0 && given.values[at - 1] == given.values[at];
@@ -40,7 +43,7 @@ class PackingStep {
       }
       all_flags |= flags[at];
     }
-    if (exact == nullptr) dictionaries.add(made_);
+    if (term_.type.kind == Kind::text) dictionaries.add(made_);
     TH_TRY(meter_.spend(values.size() * kUnitsOfAValue));
     return all_flags != 0;
   }
@@ -48,7 +51,13 @@ class PackingStep {
   std::size_t text_bytes() { return made_.bytes().capacity(); }
 
  private:
-  // Gives its flags.
+  // These two give its flags.
+  std::uint8_t take_rest(Fraction value, Number& cell) const {
+    const std::optional<double> rest = value ? fractions_.rest_of(value) : std::nullopt;
+    cell = cell_of(rest.value_or(0));
+    return rest ? 0 : kOverflow;
+  }
+
   std::uint8_t pack(Fraction value, std::uint32_t first_code, Number& code) {
     if (!value) return kOverflow;
     fractions_.append_packed(made_.bytes(), value);

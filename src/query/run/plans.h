@@ -10,8 +10,6 @@
 
 namespace th::query {
 
-inline constexpr Level kPartitionLevel = 3;
-
 // What the values of a term come to in a group. Nulls are left out.
 enum class Fold : std::uint8_t {
   count,
@@ -23,6 +21,7 @@ enum class Fold : std::uint8_t {
   percentile,     // The value that a Pick names.
   mode,           // The least of the most frequent values.
   list,  // Of texts that start with a sort key and a space: what follows, in that order and else in that of the rows.
+  quotient_sum,  // See QuotientSum. From level 4 on, hosts have it in windows.
 };
 
 // One of a group's values, by its place in their order.
@@ -201,7 +200,7 @@ struct RowPlan {
   std::vector<Term> terms;
   std::optional<TermId> where;
   std::vector<Tally> tallies;
-  Since<kPartitionLevel, ByPartition> by_partition;
+  Since<kStagingLevel, ByPartition> by_partition;
 };
 
 inline Type type_of(abi::ColumnType type, std::uint8_t scale) {

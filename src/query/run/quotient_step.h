@@ -19,7 +19,8 @@ class QuotientStep {
 
   static bool applies(const Term& term, std::span<const Term> terms) {
     if (term.args.empty() || term.op == Op::call) return false;
-    const bool looks_at_value = term.op == Op::round || term.op == Op::less || term.op == Op::equal;
+    const bool looks_at_value =
+        term.op == Op::to_real || term.op == Op::round || term.op == Op::less || term.op == Op::equal;
     return term.type.kind == Kind::quotient || (looks_at_value && terms[term.args[0]].type.kind == Kind::quotient);
   }
 
@@ -49,6 +50,7 @@ class QuotientStep {
   Fraction run_row(std::size_t at) {
     switch (term_.op) {
       case Op::to_real:
+        if (term_.type.kind == Kind::real) return check_float(exact_arg(0, at), at);
         return term_.high.low == 1 ? fractions_.of_printed(real_of(arg(0).values[at])) : exact_arg(0, at);
       case Op::choose:
         return exact_arg(arg(0).flags[at] == 0 && arg(0).values[at] != 0 ? 1 : 2, at);
@@ -59,6 +61,11 @@ class QuotientStep {
       default:
         return combine(exact_arg(0, at), exact_arg(1, at), at);
     }
+  }
+
+  Fraction check_float(Fraction exact, std::size_t at) {
+    if (exact && !fractions_.has_float(exact)) overflow(at);
+    return {};
   }
 
   Fraction combine(Fraction a, Fraction b, std::size_t at) {

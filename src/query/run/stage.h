@@ -26,6 +26,8 @@ struct StagePlan {
   bool is_joined = false;        // The coordinator joins its groups to other rows.
   bool is_looked_up = false;     // Remedies::narrows_lookups would make it send less.
   bool may_be_windowed = false;  // So would Remedies::windows_groups.
+  bool may_be_parted = false;    // So would Remedies::parts_groups.
+  bool may_add_floats = false;   // So would Remedies::adds_floats.
   bool may_prune = false;        // Remedies::prunes would make it send less.
 };
 

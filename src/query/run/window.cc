@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "query/run/calendar.h"
+#include "query/run/quotient_sum.h"
 #include "query/run/sort.h"
 #include "tallyhost/abi/real_sum.h"
 
@@ -31,7 +32,10 @@ Int128 shift_of_clocks(Zone zone, Int128 instant, Int128 days) {
 // stays.
 class Slider {
  public:
-  Slider(Fold fold, const Values& values, Rows rows) : fold_(fold), values_(values), rows_(rows) {
+  // It adds the sums of quotients to `texts`.
+  Slider(Fold fold, const Values& values, Rows rows, TextList& texts)
+      : fold_(fold), values_(values), rows_(rows), texts_(texts) {
+    if (fold == Fold::quotient_sum) quotients_.emplace();
     if (fold == Fold::sum && values.type.is_float()) limbs_.emplace();
   }
 
@@ -41,6 +45,15 @@ class Slider {
     if (fold_ == Fold::min || fold_ == Fold::max) {
       out.flags[row] = best_.empty() ? kNull : 0;
       out.cells[row] = best_.empty() ? 0 : values_.comparable_at(rows_[best_.front()]);
+      return;
+    }
+    if (quotients_) {
+      if (std::exchange(has_moved_, false)) {
+        flags_ = quotients_->append_packed(texts_.bytes());
+        total_ = flags_ == 0 ? texts_.end_text() : 0;
+      }
+      out.flags[row] = flags_;
+      out.cells[row] = total_;
       return;
     }
     if (limbs_ && std::exchange(has_moved_, false)) total_ = ordered(abi::RealSum::value(*limbs_));
@@ -67,6 +80,7 @@ class Slider {
 
   void add(Row row, int sign) {
     has_moved_ = true;
+    if (quotients_) return quotients_->add(values_.text_at(row), sign);
     if (limbs_) {
       return abi::RealSum::split(real_of(values_.cells[row]),
                                  [&](std::int32_t limb, Int128 value) { (*limbs_)[limb] += sign * value; });
@@ -77,9 +91,12 @@ class Slider {
   const Fold fold_;
   const Values& values_;
   const Rows rows_;
+  TextList& texts_;
   Range held_;
   Int128 total_ = 0;
   std::optional<abi::RealSum::Limbs> limbs_;
+  std::optional<QuotientSum> quotients_;
+  std::uint8_t flags_ = kNull;  // Of their sum.
   bool has_moved_ = false;
   bool has_overflown_ = false;
   std::deque<std::int64_t> best_;  // Each is the best from its place to the frame's end.
@@ -100,8 +117,9 @@ class Partition {
     }
   }
 
-  Result<> run(const Call& call, Values& out, Work& work) const {
-    if (call.function == WindowFunction::fold) return slide(call, out, work);
+  // It adds the texts that it makes to `texts`.
+  Result<> run(const Call& call, Values& out, TextList& texts, Work& work) const {
+    if (call.function == WindowFunction::fold) return slide(call, out, texts, work);
     std::int64_t dense_rank = 0;
     for (std::int64_t place = 0; place < size(); ++place) {
       dense_rank += peers_[place].start == place ? 1 : 0;
@@ -137,12 +155,17 @@ class Partition {
     out.flags[row] = input_[call.column].flags[from];
   }
 
-  Result<> slide(const Call& call, Values& out, Work& work) const {
+  Result<> slide(const Call& call, Values& out, TextList& texts, Work& work) const {
     const Values& values = input_[call.column];
-    Slider slider(call.fold, values, rows_);
+    const std::uint64_t cells = call.fold == Fold::quotient_sum ? 2 * QuotientSum::kCellsOfAStep
+                                : values.type.is_float()        ? abi::RealSum::kLimbs
+                                                                : 2;
+    Slider slider(call.fold, values, rows_, texts);
     for (std::int64_t place = 0; place < size(); ++place) {
-      TH_TRY(work.spend(values.type.is_float() ? abi::RealSum::kLimbs : 2));
+      TH_TRY(work.spend(cells));
+      const std::size_t before = texts.bytes().size();
       slider.move_to(frame_of(call.frame, place), out, rows_[place]);
+      if (texts.bytes().size() != before) TH_TRY(work.hold(texts.bytes().size() - before + sizeof(std::uint32_t)));
     }
     return {};
   }
@@ -200,7 +223,8 @@ std::optional<Type> result_type(const WindowPlan& plan, const Call& call, std::s
   const auto is_key = [&](SortKey key) { return is_column(key.column) && !key.is_quotient; };
   const bool measures = !call.frame.by_rows && (call.frame.start.value_or(0) != 0 || call.frame.end.value_or(0) != 0);
   if (!std::ranges::all_of(plan.partitions, is_column) || !std::ranges::all_of(plan.sorts, is_key) ||
-      !is_column(call.column) || call.function > WindowFunction::fold || call.fold > Fold::max ||
+      !is_column(call.column) || call.function > WindowFunction::fold ||
+      (call.fold == Fold::quotient_sum ? columns[call.column].kind != Kind::text : call.fold > Fold::max) ||
       call.number < (call.function == WindowFunction::ntile ? 1 : 0) ||
       (measures && (plan.sorts.size() != 1 || columns[plan.sorts[0].column].kind == Kind::text)) ||
       (call.fold == Fold::sum && !columns[call.column].is_number()))
@@ -217,15 +241,21 @@ Result<Relation> add_windows(const WindowPlan& plan, Relation input, Work& work)
   std::vector<Values> results;
   for (const Call& call : plan.calls) results.push_back(TH_TRY(new_result(call, input, work)));
   TH_TRY(work.hold(input.rows * 2 * sizeof(Range)));
+  std::vector<TextList> texts(results.size());
   Partition partition(plan, input);
   for (Rows rest = order; !rest.empty();) {
     const auto is_other = [&](Row row) { return compare_rows(input, keys, rest[0], row) != 0; };
     const std::size_t size = std::ranges::find_if(rest, is_other) - rest.begin();
     partition.open(rest.first(size));
-    for (std::size_t at = 0; at < results.size(); ++at) TH_TRY(partition.run(plan.calls[at], results[at], work));
+    for (std::size_t at = 0; at < results.size(); ++at)
+      TH_TRY(partition.run(plan.calls[at], results[at], texts[at], work));
     rest = rest.subspan(size);
   }
-  for (Values& result : results) input.add(std::move(result));
+  for (std::size_t at = 0; at < results.size(); ++at) {
+    if (plan.calls[at].function == WindowFunction::fold && plan.calls[at].fold == Fold::quotient_sum)
+      results[at].texts = std::make_shared<const TextList>(std::move(texts[at]));
+    input.add(std::move(results[at]));
+  }
   return input;
 }
 
