@@ -1030,6 +1030,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`--if-changed=rotated` doubled a corrected file](standing-option-doubles-a-file.md)
 - [Hosts that are all starved pass their leaders around, and a host that was away gets them back late](starved-hosts-pass-leaders-around.md)
 - [One statement read one partition at two moments](statement-reads-two-moments.md)
+- [A statement got `503` for memory that it held itself](statement-waits-for-its-own-memory.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [`status` called a plain archive encrypted](status-calls-a-plain-archive-encrypted.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)

@@ -8,10 +8,11 @@
 
 **Cause:** Beside an unsigned number a `long` is computed as a `size_t`, whose upper half may be a large total or a negative number. The check went by the latest subtraction that passed zero. An explicit cast has no check.
 
-**Fix:** Once any `size_t` has gone below zero in an invocation, the upper half counts as negative. Still open: a `long` that became negative by signed arithmetic and then gains a `size_t` is stopped, and the cast is wrong.
+**Fix:** Once any `size_t` has gone below zero in an invocation, the upper half counts as negative. `build` refuses a cast of a `size_t` to a `long`, unless that is plainly small, as a `size()` or the counter of a loop is.
+Still open: a `long` that became negative by signed arithmetic and then gains a `size_t` is stopped. Clang checks no conversion of the left side of `+=`, so the handler sees the same as for a total of three billion.
 
-**Test:** `balance` in `test_standard_library.py`, and `test_a_long_beside_a_size_is_right`, which is expected to fail.
+**Test:** `balance` and `cast_of_a_total` in `test_standard_library.py`, and two expected failures there.
 
-**Cost:** After such a subtraction, a total of over 2^31 passes as negative again.
+**Cost:** After such a subtraction, a total of over 2^31 passes as negative again. A service that casts a variable of type `size_t` must drop the cast when it is built again.
 
 **What failed:** Undoing the check was weighed. It stays, since a refusal is better than the wrong total that it ends. Only guests of 64 bits would end both.

@@ -181,11 +181,13 @@ constexpr std::uint64_t kUnleasedBytes = 1_MiB;
 
 struct Round::Progress {
   std::shared_ptr<const Asked> asked;
+  std::shared_ptr<MemoryAccount::Holder> holder;  // Of all its leases, so that it never waits for itself.
   StageResults stages;
   std::vector<Relation> known;   // The rows of the trees that the planner has asked for.
   std::uint64_t size_bytes = 0;  // Of both.
-  std::shared_ptr<MemoryAccount::Lease> lease;
-  std::vector<std::string> crowded;  // Tables whose groups for a join have met a cap.
+  std::uint64_t leased_bytes = 0;
+  std::vector<std::shared_ptr<const MemoryAccount::Lease>> leases;  // Each round adds one for what it has added.
+  std::vector<std::string> crowded;                                 // Tables whose groups for a join have met a cap.
   Remedies remedies;
 
   // Being run: the statement's own, or else one that its planner has asked for.
@@ -199,6 +201,21 @@ struct Round::Progress {
   }
 };
 
+namespace {
+
+template <class Take>
+Result<Step> take_step(Round::Progress progress, const Allowance& allowance, Take take) {
+  const std::shared_ptr<MemoryAccount::Holder> holder = progress.holder;
+  const MemoryAccount::Scope scope(holder);
+  Work work(allowance);
+  work.count_as_leased(progress.leased_bytes);
+  Result<Step> step = take(std::move(progress), work);
+  if (!step && step.error().reason == kOutgrown) step.error().reason = "memory";
+  return step;
+}
+
+}  // namespace
+
 Result<Description> describe(const Question& question, std::shared_ptr<const Catalog> catalog) {
   Work work({});
   const std::shared_ptr<const Asked> asked = TH_TRY(ask(question, std::move(catalog), work, /*describes=*/true));
@@ -211,13 +228,19 @@ Result<Description> describe(const Question& question, std::shared_ptr<const Cat
 
 Result<Step> Round::start(const Question& question, std::shared_ptr<const Catalog> catalog,
                           const Allowance& allowance) {
-  Work work(allowance);
+  return take_step(
+      {.holder = std::make_shared<MemoryAccount::Holder>()}, allowance,
+      [&](Progress progress, Work& work) { return begin(question, std::move(catalog), std::move(progress), work); });
+}
+
+Result<Step> Round::begin(const Question& question, std::shared_ptr<const Catalog> catalog, Progress progress,
+                          Work& work) {
   const std::shared_ptr<Asked> asked = TH_TRY(ask(question, std::move(catalog), work));
   if (question.session && !question.parameters.empty()) TH_TRY(settle_parameters(*asked, question));
-  Progress progress{asked};
+  progress.asked = asked;
   for (const auto& [layout, table] : progress.asked->memory) progress.size_bytes += table.rows.size_bytes();
   if (!progress.asked->statement.parsed->is_explained) return advance(std::move(progress), work);
-  Planning planning(*progress.asked, {}, {}, allowance.budget.call_bytes);
+  Planning planning(*progress.asked, {}, {}, work.budget().call_bytes);
   const Tree last = TH_TRY(planning.run()).tree;
   std::vector<Tree> trees = planning.unknown();
   trees.push_back(last);
@@ -229,13 +252,13 @@ Result<Step> Round::resume(std::string_view partial, const Allowance& allowance)
   if (!tallies ||
       !(tallies->empty() || std::ranges::equal(*tallies, program_->manifest().stages[0].tallies, is_laid_out)))
     return fail(Code::internal, "bad_partial", "the partial of a query lacks the tallies of its plan");
-  Progress progress = *progress_;
-  Work work(allowance);
-  TH_TRY(work.hold(progress.size_bytes));
-  Relation groups = TH_TRY(read_groups(std::get<StagePlan>(stage_->plan), *tallies, work));
-  progress.size_bytes += groups.size_bytes();
-  progress.stages.add(stage_, std::move(groups));
-  return advance(std::move(progress), work);
+  return take_step(*progress_, allowance, [&](Progress progress, Work& work) -> Result<Step> {
+    TH_TRY(work.hold(progress.size_bytes));
+    Relation groups = TH_TRY(read_groups(std::get<StagePlan>(stage_->plan), *tallies, work));
+    progress.size_bytes += groups.size_bytes();
+    progress.stages.add(stage_, std::move(groups));
+    return advance(std::move(progress), work);
+  });
 }
 
 bool Round::reads_catalog() const { return !progress_->asked->memory.empty(); }
@@ -258,8 +281,7 @@ Result<Step> Round::take_other_plan(const Error& error, const Allowance& allowan
     progress.remedies = with_remedy(progress.remedies, stage, error).value_or(progress.remedies);
   }
   progress.forget_plan();
-  Work work(allowance);
-  return advance(std::move(progress), work);
+  return take_step(std::move(progress), allowance, advance);
 }
 
 Error Round::with_advice(Error error) const {
@@ -315,9 +337,9 @@ Result<Step> Round::advance(Progress progress, Work& work) {
   note_seen_tables(*progress.asked->catalog, round.version_);
   round.program_ = find_program(hash, round.plan().args);
   if (!round.program_) return fail(Code::internal, "bad_plan", "the plan of a query is malformed");
-  if (progress.size_bytes > kUnleasedBytes) {
-    progress.lease = std::make_shared<MemoryAccount::Lease>();
-    TH_TRY(progress.lease->adopt(progress.size_bytes));
+  if (const std::uint64_t added = progress.size_bytes - progress.leased_bytes; added > kUnleasedBytes) {
+    progress.leases.push_back(std::make_shared<const MemoryAccount::Lease>(TH_TRY(work.leave_lease(added))));
+    progress.leased_bytes = progress.size_bytes;
   }
   round.progress_ = std::make_shared<const Progress>(std::move(progress));
   return std::make_shared<const Round>(std::move(round));

@@ -55,6 +55,8 @@ class Round {
   const abi::Plan& plan() const { return std::get<StagePlan>(stage_->plan).plan; }
 
  private:
+  static Result<Step> begin(const Question& question, std::shared_ptr<const Catalog> catalog, Progress progress,
+                            Work& work);
   static Result<Step> advance(Progress progress, Work& work);
   bool is_crowded(const Error& error) const;
 

@@ -70,3 +70,13 @@ def test_long_arrays_are_compared_by_a_set(cluster: Cluster) -> None:
 )
 def test_work_that_cannot_be_interrupted_is_refused_before_it_starts(cluster: Cluster, sql: str) -> None:
     assert "a list is too long" in ask(cluster, sql).json()["detail"]
+
+
+def test_a_statement_does_not_wait_for_the_memory_that_it_holds_itself(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, partitions=1, memory_mib=512)
+    table = create_with(cluster, v="int64")
+    cluster.insert(table, [{"k": 1, "id": 1, "v": 1}])
+    sql = f"select max((select count(*) from {table} where id + n > 0)) from {table}, generate_series(1, {{}}) n"
+    assert rows(cluster, sql.format(900_000)) == [[1]]
+    assert reason(cluster, sql.format(2_000_000)) == "memory"
+    assert cluster.peak_mib(1) < 512

@@ -58,6 +58,8 @@ REFUSED = {
     "cast_in_a_template": ("return json([](auto n) { return long(n); }(all.n.narrow()));", "this cast can cut"),
     "cast_of_an_enum": ("enum class Id : int64_t {}; return json(size_t(Id{all.n.narrow()}));", "this cast can cut"),
     "cast_of_an_unsigned": ("uint32_t n = all.n.narrow(); return json(static_cast<long>(n));", "this cast can cut"),
+    "cast_of_a_total": ("size_t n = all.n.narrow() + 3000000000; return json(long(n));", "this cast can cut"),
+    "cast_of_a_product": ("return json(static_cast<long>(fees.size() * 1500000000));", "this cast can cut"),
     "long_max": ("int64_t least = LONG_MAX; return json(least);", "the upper half"),
     "long_min": ("int64_t most = LONG_MIN; return json(most);", "the upper half"),
     "long_limits": ("int64_t most = std::numeric_limits<long>::min(); return json(most);", "the upper half"),
@@ -128,6 +130,12 @@ KEPT = {
     "fitting_wide_text": ('return json(std::pair(std::stol(L"-7"), std::stoul(L"4294967295")));', [-7, 2**32 - 1]),
     "fitting_halves": ("return json(std::pair(std::lround(fees[1] - 3.0L), std::lrint(fees[1] - 3.0L)));", [-3, -2]),
     "fitting_cast": ("return json(fees[exact_cast<size_t>(all.n.narrow()) + exact_cast<size_t>(Int<0>(1))]);", 0.5),
+    "cast_of_sizes": (
+        """long n = static_cast<long>(fees.size() - 3) + long(std::size(fees)) + (long)sizeof(int);
+        for (size_t i = 0; i < fees.size(); ++i) n += static_cast<std::ptrdiff_t>(i);
+        return json(n);""",
+        6,
+    ),
     "after_no_match": ("""std::string s = "ab"; return json(s.substr(s.rfind('/') + 1));""", "ab"),
     "step_back": ("size_t i = fees.size(); int step = -2; return json(fees[i + step]);", 0.25),
     "ring": ("size_t i = all.n.narrow(); return json(fees[(i - 1 + fees.size()) % fees.size()]);", 0.5),
@@ -273,16 +281,17 @@ def test_a_number_that_is_kept_or_cut_on_purpose_is_answered(service: Path, name
 
 
 @pytest.mark.xfail(reason="a size_t cannot tell a negative number from a large one", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(
-    ("body", "right", "may_refuse"),
-    [
-        ("long left = all.n.narrow() - 120000; left += fees.size(); return json(left);", -119998, False),
-        ("size_t total = all.n.narrow() + 3000000000; return json(static_cast<long>(total));", 3000000000, True),
-    ],
-)
-def test_a_long_beside_a_size_is_right(tmp_path: Path, body: str, right: int, may_refuse: bool) -> None:
+def test_a_negative_long_may_gain_a_size(tmp_path: Path) -> None:
+    body = "long left = all.n.narrow() - 120000; left += fees.size(); return json(left);"
     done = tallyhost("test", write_service(tmp_path, {"one": stage(FEES + body)}), "one", "{}", check=False)
-    assert may_refuse if done.returncode else json.loads(done.stdout) == right
+    assert done.returncode == 0 and json.loads(done.stdout) == -119998
+
+
+@pytest.mark.xfail(reason="a size_t cannot tell a negative number from a large one", raises=AssertionError, strict=True)
+def test_a_total_that_outgrows_a_long_is_stopped_after_a_size_went_below_zero(tmp_path: Path) -> None:
+    body = "size_t total = all.n.narrow() + 3000000000, back = fees.size() - 3; long shown = total;"
+    folder = write_service(tmp_path, {"one": stage(FEES + body + "return json(std::pair(shown, back + 1));")})
+    assert tallyhost("test", folder, "one", "{}", check=False).returncode != 0
 
 
 @pytest.mark.parametrize("narrower", ["int64_t", "float"])

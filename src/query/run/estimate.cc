@@ -24,7 +24,7 @@ bool is_same(const Estimate& a, const Estimate& b) {
 }
 
 std::optional<Estimate> remainder_of(const Estimate& a, const Estimate& b) {
-  const std::optional<Estimate> times = combined(Op::divide, a, b);
+  std::optional<Estimate> times = combined(Op::divide, a, b);
   if (!times || times->value.under == 0) return times;
   const auto whole = rounded(*times, times->value.over < 0 ? Rounding::up : Rounding::down, 1);
   const std::optional<Estimate> taken = whole ? combined(Op::multiply, Estimate{*whole}, b) : std::nullopt;

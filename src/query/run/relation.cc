@@ -23,8 +23,14 @@ std::uint64_t Relation::size_bytes() const {
 Result<> Work::hold(std::uint64_t size_bytes) {
   if ((held_bytes_ += size_bytes) > budget_.memory_bytes)
     return fail(Code::budget, "memory", "the query needs more than its {} bytes of memory", budget_.memory_bytes);
-  return held_bytes_ > kUnleasedBytes ? lease_.grow_to(held_bytes_ - held_bytes_ % kUnleasedBytes + kUnleasedBytes)
-                                      : Result<>();
+  const std::uint64_t own = held_bytes_ - std::min(held_bytes_, leased_elsewhere_);
+  return own > kUnleasedBytes ? lease_.grow_to(own - own % kUnleasedBytes + kUnleasedBytes) : Result<>();
+}
+
+Result<MemoryAccount::Lease> Work::leave_lease(std::uint64_t size_bytes) {
+  lease_.shrink_to(size_bytes);
+  TH_TRY(lease_.adopt(size_bytes));
+  return std::move(lease_);
 }
 
 Result<Values> Work::new_column(Type type, std::uint64_t rows) {

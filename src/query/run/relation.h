@@ -69,6 +69,10 @@ class Work {
   std::uint64_t held_bytes() const { return held_bytes_; }
   // Says that all else has been freed.
   void hold_only(std::uint64_t size_bytes) { held_bytes_ = size_bytes; }
+  // So much of what it holds has a lease already.
+  void count_as_leased(std::uint64_t size_bytes) { leased_elsewhere_ = size_bytes; }
+  // For what outlives the work, which ends with this.
+  Result<MemoryAccount::Lease> leave_lease(std::uint64_t size_bytes);
   // An empty one, with room for the rows.
   Result<Values> new_column(Type type, std::uint64_t rows);
 
@@ -76,6 +80,7 @@ class Work {
   const abi::Budget budget_;
   Meter meter_;
   std::uint64_t held_bytes_ = 0;
+  std::uint64_t leased_elsewhere_ = 0;
   MemoryAccount::Lease lease_;
 };
 
