@@ -987,6 +987,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A subquery took its userId for the outer user_id](similar-name-hides-an-outer-column.md)
 - [SIMILAR TO misread a named class](similar-to-misreads-a-named-class.md)
 - [NOT of a grouped condition got 500](simplification-looks-into-a-key.md)
+- [A simulated thread read a listener that had ended](simulated-thread-keeps-an-ended-listener.md)
 - [Simulations of overload crashed once leases knew their call](simulated-threads-share-a-holder.md)
 - [Two files that start alike and are loaded at the same moment share those rows](simultaneous-files-share-rows.md)
 - [A LocalTop whose constructor skips does so in every partition](skip-in-a-constructor.md)
