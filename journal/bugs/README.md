@@ -580,6 +580,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [`lround` and `lrint` of a `long double` were cut to 32 bits](lround-cuts-a-long-double.md)
 - [A right reducer fails on the value that the SDK makes up for an absent argument](made-up-arguments-fail-right-reducers.md)
 - [400 comparisons in a statement of 4 KB are refused](many-comparisons-are-refused.md)
+- [`= ANY` of a subquery with over 100 nulls was refused](many-nulls-refuse-any.md)
 - [A row outside the window gave a right mark a final `422`](margin-of-a-check-gives-final-budget.md)
 - [The value of a `Max<bool>` turned from false to true](measured-bool-turns-true.md)
 - [A median beside a distinct count of many keys is refused](median-beside-a-count-of-keys.md)

@@ -302,8 +302,11 @@ class SelectBinder final : ExpressionBinder, AggregatedRows {
   }
 
   Result<> bind_outputs() {
+    // All first, as an aggregate of outer columns is the cause of any column beside it that seems to lack a group.
+    std::vector<TermId> bound;
+    for (std::size_t at = 0; at < items_.size(); ++at) bound.push_back(TH_TRY(bind_item(at, {})));
     for (std::size_t at = 0; const Item& item : items_) {
-      const TermId term = TH_TRY(storable(terms_, TH_TRY(grouped(TH_TRY(bind_item(at++, {}))))));
+      const TermId term = TH_TRY(storable(terms_, TH_TRY(grouped(bound[at++]))));
       if (item.value == nullptr) {
         block_.outputs.push_back({item.column.name, term, item.column.declared});
       } else if (context_.surroundings.session() != nullptr) {

@@ -528,6 +528,7 @@ Result<TermId> Terms::listed_quotient(TermId id, std::vector<Constant> items) {
 }
 
 Result<TermId> Terms::or_one_of(TermId test, TermId id, std::vector<Constant> items) {
+  if (std::erase_if(items, [](const Constant& item) { return !item.value; }) != 0) items.emplace_back();
   if (items.size() > kMostOddItems)
     return bad_sql("a list may have {} items that are not of the type before IN, or beyond 64 bits", kMostOddItems);
   for (Constant& item : items)
