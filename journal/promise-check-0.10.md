@@ -34,6 +34,11 @@ Models that had not written a change read each test that it altered or removed. 
 | `test_feeds_going_back.py`, `NoTopIsScannedAfterTheFinish` | They went with level 2. Nothing takes a follower back from 0.10.0 to 0.9.0 |
 | Four tests of `test_memory_of_partials.py` | They [have their own cores](bugs/tests-of-windows-starve.md) |
 
-Nobody else read the five tests that replace the two of `window_room_test.cc`, or the changes of `StoredSums.APurgeTakesAFiltersValueOffAllDisksForGoodAndKeepsTheSums`.
+A later reader compared two more with their form in 0.9.0, and found both weaker.
+
+| Check | What it had lost | Now |
+|---|---|---|
+| The tests that replace the two of `window_room_test.cc` | They read the error of a scan without checking that it had failed, and not its code. None had a final refusal beside other resident memory, or a refusal of small windows that may be retried | Restored. A lone order is still not refused for holding 300 of 512 MiB, since [the limit is now 11/16](leases-of-a-call.md), at its next scan |
+| `StoredSums.APurgeTakesAFiltersValueOffAllDisksForGoodAndKeepsTheSums` | Gateways no longer store the menu, so it expected the value on the nodes that had files of sums. That also holds if a host has neither | It expects the value on exactly the voters of the partitions |
 
 Two outside reproductions refused a right outcome. One of a new schema ran in a copy that gives `--forget-deleted`, which a second model found as strict. One of intervals ran in a copy that takes `22003` for a refusal, which nobody else read.

@@ -1,6 +1,7 @@
 // The menu and the keeper of stored sums, on whole nodes.
 
 #include <numeric>
+#include <set>
 
 #include "replica/groups.h"
 #include "shard/sums/menu_protocol.h"
@@ -65,9 +66,12 @@ class StoredSums : public Script {
   }
 
   std::vector<NodeId> hosts() {
-    std::vector<NodeId> nodes = bed.nodes();
-    std::erase_if(nodes, [&](NodeId node) { return bed.host(node).disk().paths("sums/").empty(); });
-    return nodes;
+    std::set<NodeId> nodes;
+    for (std::uint32_t partition = 0; partition < kShape.partitions; ++partition) {
+      for (const NodeId node : bed.voters(group_of(PartitionId(partition)))) nodes.insert(node);
+    }
+    EXPECT_GE(nodes.size(), kShape.nodes - kShape.gateways);
+    return {nodes.begin(), nodes.end()};
   }
 
   void restart_all() {

@@ -18,6 +18,11 @@ class Windows : public testing::Test {
     return MemoryAccount::Lease(account_).grow_to(size_bytes);
   }
 
+  std::optional<Code> refusal_of_scan(std::uint64_t size_bytes) {
+    const Result<> outcome = scan(room_, size_bytes);
+    return outcome ? std::nullopt : std::optional(outcome.error().code);
+  }
+
   MemoryAccount account_;
   WindowRoom::Turns turns_;
   WindowRoom room_{turns_, Instant(10s), nullptr, account_};
@@ -30,6 +35,18 @@ TEST_F(Windows, ALoneOrderKeepsItsWindowsHoweverLittleRoomIsLeft) {
   EXPECT_EQ(account_.leased_bytes(), 200_MiB);
 }
 
+TEST_F(Windows, ALoneOrderThatOutgrowsTheNodeIsRefusedForGoodHoweverLittleRoomIsLeft) {
+  account_.review([] { return 200_MiB; });
+  room_.hold(300_MiB);
+  EXPECT_TRUE(refusal_of_scan(60_MiB) == Code::budget);
+}
+
+TEST_F(Windows, SmallWindowsMakeNoRefusalFinal) {
+  room_.hold(10_MiB);
+  account_.review([] { return 400_MiB; });
+  EXPECT_TRUE(refusal_of_scan(100_MiB) == Code::unavailable);
+}
+
 TEST_F(Windows, AScanDoesNotWaitForWhatItsOrderHasReserved) {
   room_.hold(20_MiB);
   ASSERT_TRUE(room_.reserve(3, 12).has_value());
@@ -40,11 +57,11 @@ TEST_F(Windows, AScanDoesNotWaitForWhatItsOrderHasReserved) {
 TEST_F(Windows, AScanIsRefusedForGoodOnlyForItsOwnWindows) {
   room_.hold(200_MiB);
   EXPECT_TRUE(scan(room_, 150_MiB).has_value());
-  EXPECT_FALSE(scan(room_, 160_MiB).error().retryable());
+  EXPECT_TRUE(refusal_of_scan(160_MiB) == Code::budget);
   MemoryAccount::Lease other_work(account_);
   ASSERT_TRUE(other_work.grow_to(40_MiB).has_value());
-  EXPECT_TRUE(scan(room_, 150_MiB).error().retryable());
-  EXPECT_FALSE(scan(room_, 160_MiB).error().retryable());
+  EXPECT_TRUE(refusal_of_scan(150_MiB) == Code::unavailable);
+  EXPECT_TRUE(refusal_of_scan(160_MiB) == Code::budget);
 }
 
 TEST_F(Windows, OrdersTakeTurnsByWhatTheyWillNeed) {
@@ -61,7 +78,7 @@ TEST_F(Windows, OrdersTakeTurnsByWhatTheyWillNeed) {
 TEST_F(Windows, NewOrdersDoNotPassAnEarlierOneThatWasRefused) {
   MemoryAccount::Lease other_work(account_);
   other_work.count(100_MiB);
-  ASSERT_TRUE(scan(room_, 250_MiB).error().retryable());
+  ASSERT_TRUE(refusal_of_scan(250_MiB) == Code::unavailable);
   room_.note_refusal();
   ASSERT_FALSE(room_.reserve(0, 2).has_value());
   for (const Duration deadline : {9s, 11s}) {
@@ -81,7 +98,7 @@ TEST_F(Windows, ALaterCallGivesUpWhatAnEarlierOneWaitsFor) {
     kept.count(150_MiB);
   }
   EXPECT_FALSE(later.must_give_way());
-  ASSERT_TRUE(scan(room_, 200_MiB).error().retryable());
+  ASSERT_TRUE(refusal_of_scan(200_MiB) == Code::unavailable);
   room_.note_refusal();
   EXPECT_FALSE(room_.reserve(0, 2).has_value());
   EXPECT_TRUE(later.must_give_way());
