@@ -19,7 +19,7 @@ The fence is part of the stage's table job, and not a step of the asking node, a
 
 The abandonment at first waited to be spread to every node, like any change. The simulator showed a delete taking 1 to 2 s beside one silent node, and ending as `503` when the swap came meanwhile. It now needs only the catalog's leader.
 
-Deletes that come more often than a copy takes will starve the copy. Refusing them would make an erasure wait for a load.
+Deletes that came more often than a copy takes starved the copy, and refusing them would make an erasure wait for a load. Since 0.10.0 most [act on the stage too](bugs/deletes-keep-a-replacement-from-ending.md).
 
 ## Calls across a swap
 

@@ -37,11 +37,9 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 ## Open
 
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
-- [Frequent deletes keep a replacement from ever ending](deletes-keep-a-replacement-from-ending.md)
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A gateway was ready before it had its groups back](ready-before-its-groups.md)
-- [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A rolling restart of busy hosts misses calls](rolling-restart-misses-calls.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
@@ -53,6 +51,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [An array forgets the hours of an interval](array-forgets-the-hours-of-an-interval.md)
 - [A cluster with little CPU to spare misses calls for half a minute after a burst of writes](bursts-linger-on-a-starved-cluster.md)
 - [A call that ended its node was passed to the next, until its deadline](call-ends-its-coordinators-in-turn.md)
+- [Frequent deletes keep a replacement from ever ending](deletes-keep-a-replacement-from-ending.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [A restored cluster took its original's slot in PostgreSQL](drill-takes-the-originals-slot.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
@@ -66,6 +65,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Three new checks of `load` refuse some right files](small-refusals-of-right-files.md)
 - [A sum of quotients was one of floats, and a recursion rounded its quotients](sum-of-quotients-is-a-float.md)
 - [A new row with a once deleted key was left out after `TRUNCATE`](truncated-source-lacks-a-deleted-key.md)
+- [A writer can count a table's rows](writer-counts-rows.md)
 
 ## Limits
 
@@ -588,6 +588,10 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The members of a struct that derived from a measure were added to another measure](members-beside-an-inherited-measure.md)
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [The menu's file kept erased keys](menu-keeps-erased-keys.md)
+- [After `version_by` is taken off and put back, an old deleted version drops a live row](old-deleted-version-drops-a-live-row.md)
+- [One body of short rows takes all its replicas past `memory`](short-rows-outgrow-memory.md)
+- [A node that has missed a swap refuses the next replacement for good](stale-node-refuses-a-stage.md)
+- [Any token sees sizes and loads in the metrics](metrics-show-sizes-to-any-token.md)
 - [The token for Prometheus gave the admin's first token](metrics-token-gives-the-admins.md)
 - [Steady writes of just over 64 KiB starved one of 50 MB](middling-writes-starve-a-large-one.md)
 - [A `rank` with another signature was ignored in a stage of `partition`, and in any final stage](misdeclared-rank-is-ignored.md)
@@ -860,6 +864,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [After a rescue, a feed could be neither ended nor copied again](rescue-puts-a-feed-behind-its-partitions.md)
 - [A rescue gives a removed admin its rights back](rescue-revives-a-removed-admin.md)
 - [After a rescue, a table kept rows of both versions of an edited file](rescue-revives-the-rows-that-an-edit-replaced.md)
+- [A rescue repeats a swap in partitions that have lost the new rows](rescue-serves-half-a-generation.md)
 - [A rescue did not ask the nodes that the catalog had forgotten](rescue-skips-forgotten-nodes.md)
 - [The rescue of the catalog gave a healthy partition a second leader](rescue-splits-a-healthy-group.md)
 - [The rescue from one disk never ends if that disk missed the last move](rescue-stalls-after-a-missed-move.md)
@@ -1178,6 +1183,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A write that spanned a drop and a create was half stored, and a repeated delete erased the new table's rows](write-spans-a-drop-and-a-create.md)
 - [A grown file without a claim was refused because another write was under way](write-under-way-stops-a-grown-file.md)
 - [A write waited for a wave past its deadline](write-waits-for-a-wave.md)
+- [A writer can end another writer's replacement](writer-ends-anothers-replacement.md)
 - [A writer removed the blocks that a late head then named](writer-removes-the-era-of-a-late-head.md)
 - [One wrong bit on each node takes out result groups that have sound replicas](wrong-bits-take-out-sound-result-groups.md)
 - [A wrong join beside a list of the first rows was published](wrong-count-beside-a-list.md)

@@ -1,6 +1,6 @@
 # Frequent deletes keep a replacement from ever ending
 
-**Status:** Open.
+**Status:** Fixed from `upgrade finish` on. Open for a stage with a new schema, for rows without a key, and for purges.
 
 **Found by:** a review of the known issues.
 
@@ -8,8 +8,13 @@
 
 **Cause:** The stage is filled from files or a snapshot that may still have the deleted rows.
 
-**Fix:** None yet. Only the repeat of a delete no longer cancels it.
+**Fix:** A delete names the stage, and its entry takes the rows out of both tables. It also bars its primary keys or its partition key from the stage, by hashes among the deleted versions, and writes to a stage look for those.
+A row that names a version needs no bar: its deleted version already holds for the stage, and a bar would lose a newer row. A repeat that a partition remembers still acts on the stage, since its first try may have come before that.
 
-**Test:** `test_a_replacement_outlasts_a_delete` in `tests/writes/test_writes_beside_a_stage.py`, an expected failure.
+The rest still abandons the stage. Under a new schema a key may lie in another partition, and a copy numbers rows without a key anew.
 
-**What failed:** Nothing was built. To apply the delete to the stage too is not enough, as its rows may reach the stage later. Each partition would have to bar the deleted primary keys and partition keys from the stage until the swap.
+**Test:** `test_a_replacement_outlasts_a_delete` and the two after it, `test_drawn_schemas`, and `SwapsUnderFaults`. `test_a_replacement_without_a_key_outlasts_a_delete` is an expected failure.
+
+**Cost:** A field in each kind of write. A bar takes about 20 bytes for ever, since a copy may take any time. In a partition with a bar, each row that is sent to the stage takes two more hashes (not timed). Other writes pay nothing.
+
+**What failed:** Weighed, not built: to keep the deleted keys and apply them at the swap. They would lie on the disk in plain text after an erasure, and hashes would need a scan of the stage while the table waits.

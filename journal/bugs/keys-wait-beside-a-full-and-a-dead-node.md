@@ -13,6 +13,7 @@ For that it needs the full node, which has no room for the entries before it. Th
 Probably a follower rarely knows that of its last entry. The change would also break the rule that a fence settles every overdue command of earlier leaders.
 
 To replay without the fence is wrong: an entry that the node cannot tell to be committed may be an acknowledged erasure, and the result would be served after it.
-Not tried: a read that confirms the leader by a round, and then searches the unapplied entries for an erasure of that result.
+Weighed, not built: a read that confirms the leader by a round, and then searches the unapplied entries for an erasure. A follower of a result group learns of a commit only with the next entry,
+so the last one is always in doubt. That is a result, which stays refused, or a step of ageing, which comes every 10 s and may have expired the result. So the search would also have to know what each step expires.
 
 **Test:** `test_answered_keys_are_replayed` in `tests/disks/test_full_and_down.py`, a strict expected failure: it ends whichever of the two sound nodes leads more result groups. It does require every key's first answer once there is room.

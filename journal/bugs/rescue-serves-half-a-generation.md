@@ -1,6 +1,6 @@
 # A rescue repeats a swap in partitions that have lost the new rows
 
-**Status:** Open.
+**Status:** Fixed in 0.10.0, from `upgrade finish` on.
 
 **Found by:** the tester that checks records, in 2 of 14 rescues beside swaps.
 
@@ -8,14 +8,21 @@
 
 **Cause:** The new rows of that partition were only on the lost disks. The catalog has the swap, so it has the old generation dropped there too, as it repeats any drop after a rescue.
 
-**Fix:** None. The rescue closes the table, so `status` asks for a refill.
+**Fix:** No drop is repeated blindly for an id that may be an earlier generation of a listed table. A partition that still has one reports it, and a job gives its blocks to a new table `recovered_ID` in all partitions (`queue_salvage`).
+The table is listed only if some partition had rows for it, so a stale report leaves nothing behind. A swap that is recalled, or still under way at the rescue, waits for the same job.
+A restored partition did not know which table a generation belongs to, so a restore now tells it.
 
-**Test:** `test_a_partition_that_missed_a_replacement_keeps_its_old_rows` is expected to fail.
+Neither generation is whole, so no rule brings the table back. As after any rescue, calls count the rows that are left, and `status` lists the table as closed.
 
-**What failed:** Weighed, not built. Neither generation is whole, so no rule brings the table back.
+**Test:** `test_a_partition_that_missed_a_replacement_keeps_its_old_rows`, `Staging.ARescueSalvagesTheOldRowsOfASwapUnderWay`, and the rescues of `test_drawn_schemas`.
+
+**Cost:** Two fields of `PutTable` and one of a job. No block is copied. Rows that a replacement was meant to remove can be listed again, until the operator drops that table.
+
+**What failed:** Weighed, not built.
 
 | Option | Why not |
 |---|---|
 | A swap waits for every replica | No table could be replaced while a node is down |
 | The partition serves its old rows | Answers would mix two generations |
-| The old rows are listed as `recovered_ID` | This is the fix to try. But the other partitions have dropped that id for good, and would take its successor for a forgotten swap. So a partition needs a new command that gives rows another table's id, and all three ways of repeating a drop must ask first |
+| The old id is listed again | The other partitions have dropped it for good, and would take its successor for a forgotten swap |
+| Salvage only while the table is closed | It may be opened first, and an empty old generation would leave an empty table |

@@ -173,8 +173,8 @@ class Purge : public std::enable_shared_from_this<Purge> {
   void await_drops(unsigned polls_left = kAskTimeout / kDropPoll) {
     const auto is_pending = [&now = parts_.cluster.catalog()->table_jobs](const auto& job) {
       const auto still = now.find(job.first);
-      return (job.second.drop || last_change(job.second.table.schema) != 0) && still != now.end() &&
-             still->second.table.id == job.second.table.id;
+      return (job.second.drop || *job.second.salvages || last_change(job.second.table.schema) != 0) &&
+             still != now.end() && still->second.table.id == job.second.table.id;
     };
     if (std::ranges::none_of(catalog_->table_jobs, is_pending)) return fence();
     if (polls_left == 0)

@@ -48,12 +48,29 @@ void update_gauges(ApiParts& parts) {
 }
 
 // On a quiet cluster, such a series rises by just the rows that one call matched.
-std::string without_row_counts(const std::string& text) {
+bool counts_no_rows(std::string_view series) { return !series.contains("_rows_total"); }
+
+// What the alert rules need, and what /v1/cluster and /v1/activity tell any token. Most others show how much data a
+// node has or reads, so a new series is hidden until it is listed here.
+bool is_public(std::string_view series) {
+  static constexpr std::string_view kPrefixes[] = {"archive_",        "call_seconds", "calls_total",
+                                                   "catalog_version", "certificate_", "disk_free_bytes",
+                                                   "elections_total", "groups_",      "log_sync_seconds",
+                                                   "moving_groups",   "nodes",        "process_start_time_seconds",
+                                                   "ready",           "replicas",     "standby_lag_seconds",
+                                                   "writes_total"};
+  return std::ranges::any_of(kPrefixes, [&](std::string_view prefix) { return series.starts_with(prefix); });
+}
+
+std::string only_series(const std::string& text, bool (*is_shown)(std::string_view series)) {
+  constexpr std::string_view kPrefix = "tallyhost_";
   std::string kept;
   for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty())) {
     const std::string_view view(line.data(), line.size());
-    const std::string_view series = view.substr(0, view.find('{'));  // A label may hold any route.
-    if (!series.contains("_rows_total")) kept.append(view).push_back('\n');
+    const std::size_t prefix = view.find(kPrefix);
+    if (prefix == std::string_view::npos) continue;
+    const std::string_view rest = view.substr(prefix + kPrefix.size());
+    if (is_shown(rest.substr(0, rest.find_first_of("{ ")))) kept.append(view).push_back('\n');
   }
   return kept;
 }
@@ -124,13 +141,15 @@ Result<> get_metrics(ApiParts& parts, Exchange& exchange) {
   TH_TRY(check_formed(*parts.cluster.catalog()));
   update_gauges(parts);
   const Metrics* const row_counts = exchange.caller.may(Need::read, "*") ? &parts.call_metrics.row_counts() : nullptr;
-  const auto render = [&env = parts.env, row_counts,
+  // The monitoring token is of no principal.
+  const auto is_shown = exchange.caller.principal == nullptr ? counts_no_rows : is_public;
+  const auto render = [&env = parts.env, row_counts, is_shown,
                        feeds = report_feeds(parts.env, parts.replicas, *parts.cluster.catalog())] {
     if (const Result<std::uint64_t> free = env.disk.free_bytes()) {
       env.metrics.gauge("disk_free_bytes", "Room left for the data folder.").Set(static_cast<double>(*free));
     }
     const std::string own =
-        row_counts != nullptr ? env.metrics.text() + row_counts->text() : without_row_counts(env.metrics.text());
+        row_counts != nullptr ? env.metrics.text() + row_counts->text() : only_series(env.metrics.text(), is_shown);
     return plain_text(escape_invalid_lines(own + feed_metrics(feeds)), "text/plain; version=0.0.4");
   };
   offload(parts.env, Pool::request, render, std::move(exchange.respond));

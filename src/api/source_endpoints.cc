@@ -146,8 +146,15 @@ Result<> post_changes(ApiParts& parts, Exchange& exchange) {
 Result<> sweep_source(ApiParts& parts, Exchange& exchange) {
   const TableId table = TH_TRY(table_of(exchange));
   const SweepSource sweep = TH_TRY(parse<SweepSource>(exchange));
+  // A mirror's source checks its copies by their counts. Other writers ask only whether the table is empty.
+  const bool hides_count = *sweep.counts_all && !exchange.caller.may(Need::read, exchange.parameters[0]) &&
+                           exchange.caller.catalog->find_table(table).second->mirror->empty();
+  const auto render = [hides_count](Swept swept) {
+    if (hides_count) swept.rows = std::min<std::uint64_t>(swept.rows, 1);
+    return render_encoded(swept);
+  };
   return serve_command(parts, exchange, /*only_reads=*/false, [&](const Sender& /*sender*/, Instant deadline) {
-    parts.ingest.sources().sweep(table, sweep, deadline, exchange.answer<Swept>(render_encoded<Swept>));
+    parts.ingest.sources().sweep(table, sweep, deadline, exchange.answer<Swept>(render));
   });
 }
 

@@ -58,6 +58,8 @@ Result<> change_mirror(ApiParts& parts, Exchange& exchange, bool ends) {
 
 Result<> begin_stage(ApiParts& parts, Exchange& exchange) {
   BeginStage begin{exchange.parameters[0], TH_TRY(meant_table(exchange))};
+  // This node's copy may have missed a swap.
+  if (exchange.caller.catalog->level >= kPinningLevel && !TH_TRY(table_id_of(exchange))) begin.table = {};
   begin.version = TH_TRY(number_in(exchange, "tallyhost-table-version"));
   auto options = TH_TRY(exchange.options());
   if (const auto flag = options.extract("forget_deleted")) {

@@ -70,7 +70,9 @@ class GroupCutter {
 // out, since nobody goes on with one in the new cluster.
 std::vector<PutTable> tables_of(const Catalog& catalog) {
   std::vector<PutTable> tables;
-  const auto add = [&](const TableInfo& table) { tables.push_back({table.id, table.version, table.schema}); };
+  const auto add = [&](const TableInfo& table) {
+    tables.emplace_back(table.id, table.version, table.schema).first_generation.set(catalog.level, *table.first_id);
+  };
   for (const auto& [name, table] : catalog.tables) add(table);
   for (const auto& [name, job] : catalog.table_jobs) {
     if (!job.drop && !name.contains('#')) add(job.table);

@@ -77,8 +77,9 @@ struct StagedTable {
   TableInfo table;  // As it will be after the swap.
   TableId replaces;
   std::uint64_t replaces_version = 0;
-  std::uint64_t holder = 0;    // Tells the request that began it.
-  std::uint64_t renewals = 0;  // The lease ends when this has stood still for Limits::stage_lease.
+  std::uint64_t holder = 0;     // Tells the request that began it.
+  std::uint64_t renewals = 0;   // The lease ends when this has stood still for Limits::stage_lease.
+  Since<4, PrincipalId> owner;  // Who began it. No other writer may end it.
 
   bool operator==(const StagedTable& other) const { return table.id == other.table.id && renewals == other.renewals; }
 };
@@ -96,6 +97,7 @@ struct TableJob {
   TableInfo table;
   bool drop = false;
   Since<3, TableFence> fence;
+  Since<4, TableId> salvages;  // See queue_salvage().
 };
 
 // One version of a table, whatever swaps it goes through.

@@ -182,14 +182,21 @@ Result<> run(Catalog& catalog, const DrainNode& drain) {
 // `status` shows until when it may lack them. TableKeeper makes up for what they miss.
 void repeat_table_jobs(Catalog& catalog) {
   constexpr std::size_t kMostDrops = 256;
+  salvage_before_swaps(catalog);
   for (const auto& [name, table] : catalog.tables) catalog.table_jobs.try_emplace(name, TableJob{table});
   std::set<TableId> covered;
   for (const auto& [name, job] : catalog.table_jobs) {
     if (!name.starts_with('#')) covered.insert(job.table.id);
   }
   for (const auto& [name, stage] : *catalog.staged) covered.insert(stage.table.id);
+  // Only a partition can tell whether it has the last rows of an earlier generation. See queue_salvage().
+  const bool spares_generations = catalog.level >= kPinningLevel;
+  for (const auto& [name, table] : catalog.tables) {
+    if (spares_generations) covered.insert(table.first_generation());
+  }
   std::size_t drops = 0;
   const auto repeat = [&](TableId id) {
+    if (spares_generations && is_stage_id(id)) return;
     if (!covered.contains(id) && drops++ < kMostDrops) queue_drop_again(catalog, id);
   };
   std::ranges::for_each(catalog.drawn_tables | std::views::reverse, repeat);

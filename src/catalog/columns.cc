@@ -122,6 +122,8 @@ Result<> alter(Catalog& catalog, const Change& change, std::uint64_t checked) {
     }
   }
   ++table.version;
+  if (next->version_by && next->version_by != table.schema.version_by)
+    next->heritage.set(catalog.level, &Heritage::versioned_since, table.version);
   table.schema = *std::move(next);
   catalog.table_jobs[name] = {.table = std::move(table)};
   return {};
@@ -299,6 +301,7 @@ Schema schema_of_stage(const TableInfo& table, const Schema& wanted, Level level
   Heritage heritage{.era = new_era, .last_id = last_id(now)};
   if (auto key = inherited_key(now, next); key && places_alike(key_column(now), key_column(next))) {
     heritage.era = now.heritage->era;
+    heritage.versioned_since = now.heritage->versioned_since;
     heritage.key = *std::move(key);
   }
   next.heritage.set(level, std::move(heritage));

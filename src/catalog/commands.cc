@@ -114,6 +114,7 @@ Result<> apply_once(Catalog& catalog, const RequestChange& request) {
     return fail(Code::key_reused, "key_reused", "this idempotency key was used for a different change");
   }
   const PrincipalId author = request.author ? TH_TRY(identify(catalog, *request.author)) : PrincipalId();
+  if (request.author && !request.author->rights.admin) TH_TRY(check_stage_owner(catalog, request.change, author));
   TH_TRY(take_first_step(catalog, request, announced));
   if (request.notes_old_tables) note_old_tables(catalog);
   const auto declared_before = catalog.declarations;
@@ -122,6 +123,7 @@ Result<> apply_once(Catalog& catalog, const RequestChange& request) {
   const auto* declared = std::get_if<DeclareLost>(&request.change);
   if (declared != nullptr && *declared->ends_tokens && request.author && catalog.declarations != declared_before)
     end_other_tokens(catalog, request.author->token);
+  if (outcome) note_stage_owner(catalog, request.change, author);
   if (outcome && request.guarded) note_success(catalog, request);
   if (!request.key || (!outcome && outcome.error().retryable())) return outcome;
   remember(catalog.keyed_changes,
@@ -231,7 +233,12 @@ Result<> run(Catalog& catalog, const FinishTableJob& finish) {
   if (job.table.id != finish.job.table.id || job.table.version != finish.job.table.version ||
       job.fence != finish.job.fence)
     return {};
-  if (!job.drop && !finish.name.contains('#')) catalog.tables[finish.name] = job.table;
+  if (*job.salvages && finish.job.drop) {
+    queue_drop_again(catalog, job.table.id);
+  } else if (!job.drop && !finish.name.contains('#')) {
+    if (*job.salvages) hold_recalled_expiry(catalog, finish.name, job.table.schema);
+    catalog.tables[finish.name] = job.table;
+  }
   catalog.table_jobs.erase(pending);
   ++catalog.version;
   return {};
@@ -263,9 +270,11 @@ Result<> run(Catalog& catalog, const NoteUnheard& note) {
 Result<> run(Catalog& catalog, const RepeatDrop& repeat) {
   const auto is_its_job = [&](const auto& each) { return each.second.table.id == repeat.table; };
   if (!catalog.has_dropped(repeat.table) || std::ranges::any_of(catalog.table_jobs, is_its_job)) return {};
-  if (!repeat.found.is_left_out() && may_be_newest(catalog, *repeat.found)) return {};
-  if (!repeat.found.is_left_out()) recover_if_forgotten(catalog, *repeat.found);
-  if (catalog.has_dropped(repeat.table)) queue_drop_again(catalog, repeat.table);
+  const bool is_described = !repeat.found.is_left_out();
+  if (is_being_salvaged(catalog, repeat.table) || (is_described && may_be_newest(catalog, *repeat.found))) return {};
+  if (is_described) recover_if_forgotten(catalog, *repeat.found);
+  if (catalog.has_dropped(repeat.table) && !(is_described && queue_salvage(catalog, *repeat.found)))
+    queue_drop_again(catalog, repeat.table);
   ++catalog.version;
   return {};
 }

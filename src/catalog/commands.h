@@ -76,7 +76,7 @@ struct ReplaceCatalog {
 // Every partition has this job in its log.
 struct FinishTableJob {
   std::string name;
-  TableJob job;
+  TableJob job;  // A salvage that has found no row comes back as a drop.
 };
 
 // Only in the logs of 0.6.0 and earlier.

@@ -1,5 +1,6 @@
 #include "catalog/forgotten.h"
 
+#include "base/codec.h"
 #include "base/contains.h"
 #include "catalog/generations.h"
 #include "catalog/ids.h"
@@ -44,6 +45,25 @@ void recover_if_forgotten(Catalog& catalog, const FoundTable& found) {
   catalog.drawn_tables.push_back(found.id);
   catalog.table_jobs[name] = {std::move(table)};
   hold_recalled_expiry(catalog, name, found.schema);
+}
+
+bool queue_salvage(Catalog& catalog, const FoundTable& found) {
+  if (is_being_salvaged(catalog, found.id)) return true;
+  const auto succeeds_it = [&](const auto& named) { return named.second.first_generation() == found.first_generation; };
+  const TableId heir = derived_table_id(checksum(encode(found.id), catalog.losses()));
+  const std::string name = fmt::format("{}{}", kRecovered, heir.value);
+  if (catalog.level < kPinningLevel || std::ranges::none_of(catalog.tables, succeeds_it) ||
+      contains(catalog.drawn_tables, heir) || catalog.tables.contains(name) || catalog.table_jobs.contains(name) ||
+      !validate(found.schema))
+    return false;
+  catalog.drawn_tables.push_back(heir);
+  TableJob& job = catalog.table_jobs[name] = {{heir, found.version, found.schema}};
+  job.salvages.set(catalog.level, found.id);
+  return true;
+}
+
+bool is_being_salvaged(const Catalog& catalog, TableId table) {
+  return std::ranges::any_of(catalog.table_jobs, [&](const auto& named) { return *named.second.salvages == table; });
 }
 
 }  // namespace th

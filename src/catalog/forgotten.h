@@ -22,4 +22,13 @@ void hold_recalled_expiry(Catalog& catalog, const std::string& name, const Schem
 // or has dropped.
 void recover_if_forgotten(Catalog& catalog, const FoundTable& found);
 
+// A partition that goes on from a replica which had missed a swap has the old rows, and may lack the new ones. To
+// repeat the swap's drop there would erase rows that have survived the rescue. So from level 4 on, a job gives them to
+// a new table recovered_ID. That is listed only if some partition had rows for it, so a needless job leaves nothing
+// behind. No drop of the old generation is sent meanwhile.
+//
+// False if the table is no earlier generation of one that is listed, or has been salvaged since the last rescue.
+bool queue_salvage(Catalog& catalog, const FoundTable& found);
+bool is_being_salvaged(const Catalog& catalog, TableId table);
+
 }  // namespace th

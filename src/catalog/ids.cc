@@ -27,6 +27,8 @@ TableId new_table_id(Catalog& catalog, std::uint64_t seed) {
   return draw(catalog.drawn_tables, catalog.last_table, seed);
 }
 
+TableId derived_table_id(std::uint64_t hash) { return TableId((hash >> 33U) | (kHighBit >> 1U)); }
+
 TableId new_stage_id(Catalog& catalog, std::uint64_t seed) {
   std::set<TableId> in_use;
   for (const auto& [name, table] : catalog.tables_and_stages()) in_use.insert(table->id);

@@ -11,6 +11,9 @@ namespace th {
 
 TableId new_table_id(Catalog& catalog, std::uint64_t seed);
 
+// The same for the same hash. It is neither a stage's nor one that was counted.
+TableId derived_table_id(std::uint64_t hash);
+
 // A stage's id has the 32nd bit set. A table may be replaced every few minutes for years, so the catalog remembers only
 // the latest of those that have gone. If a forgotten one is drawn again, the partitions refuse that stage, and the next
 // try gets another.

@@ -61,6 +61,12 @@ void queue_fence(Catalog& catalog, const TableInfo& table, TableId fenced) {
 
 TableJob drop_of(const TableInfo& table) { return {.table = {table.id, table.version + 1}, .drop = true}; }
 
+// The job keeps what a salvage needs to know.
+void queue_swap(Catalog& catalog, const std::string& name, const TableInfo& replaced) {
+  TableJob& job = catalog.table_jobs[job_of_swap(name)] = drop_of(replaced);
+  if (catalog.level >= kPinningLevel) job.table.schema = replaced.schema;
+}
+
 }  // namespace
 
 Result<> check_writable(const Catalog& catalog, const std::string& name, const TableInfo& table, bool is_its_mirror) {
@@ -109,10 +115,42 @@ Result<> check_staging_level(Level level, Level needed) {
 std::string job_of(TableId table) { return fmt::format("#{}", table); }
 std::string job_of_swap(std::string_view name) { return fmt::format("{}#", name); }
 
+Result<> check_stage_owner(const Catalog& catalog, const CatalogChange& change, PrincipalId writer) {
+  const auto foreign_stage = [&](const std::string& name) {
+    const StagedTable* stage = catalog.stage_of(name);
+    return stage != nullptr && *stage->owner && *stage->owner != writer ? stage->table.id : TableId();
+  };
+  return std::visit(
+      [&]<class Change>(const Change& one) -> Result<> {
+        if constexpr (std::is_same_v<Change, BeginStage>) {
+          if (!foreign_stage(one.name)) return {};
+          return fail(Code::conflict, "being_replaced",
+                      "another principal is replacing table {}; run this again once that has ended", one.name);
+        } else if constexpr (std::is_same_v<Change, RenewStage> || std::is_same_v<Change, SwapStage> ||
+                             std::is_same_v<Change, AbandonStage>) {
+          if (!one.stage || foreign_stage(one.name) != one.stage) return {};
+          return fail(Code::forbidden, "no_right", "another principal has begun this replacement of table {}",
+                      one.name);
+        }
+        return {};
+      },
+      change);
+}
+
+void note_stage_owner(Catalog& catalog, const CatalogChange& change, PrincipalId author) {
+  const auto* begin = std::get_if<BeginStage>(&change);
+  if (begin == nullptr) return;
+  StagedTable stage = *catalog.stage_of(begin->name);
+  stage.owner.set(catalog.level, author);
+  put_stage(catalog, begin->name, std::move(stage));
+}
+
 Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed) {
   const StagedTable* other = catalog.stage_of(begin.name);
   if (other != nullptr && other->holder == begin.holder) return {};
-  const TableInfo& live = *TH_TRY(settled_table(catalog, begin.name, begin.table));
+  // From level 4 on, a request that names no id means whichever generation has the name.
+  const TableInfo* named = catalog.level >= kPinningLevel && !begin.table ? catalog.find_table(begin.name) : nullptr;
+  const TableInfo& live = *TH_TRY(settled_table(catalog, begin.name, named != nullptr ? named->id : begin.table));
   if (live.version != begin.version)
     return fail(Code::conflict, "table_altered", "table {} has been altered meanwhile; run this again", begin.name);
   if (!live.mirror->empty() && *live.mirror != begin.mirror) return is_mirror(begin.name, *live.mirror);
@@ -166,7 +204,7 @@ Result<> run(Catalog& catalog, const SwapStage& swap) {
     TH_TRY(check_readers_mark(catalog, swap.name, swap.checked));
     note_new_schema(catalog, swap.name, live, stage.table);
   }
-  catalog.table_jobs[job_of_swap(swap.name)] = drop_of(live);
+  queue_swap(catalog, swap.name, live);
   live = stage.table;
   put_stage(catalog, swap.name, std::nullopt);
   return {};
@@ -212,10 +250,11 @@ Result<> run(Catalog& catalog, const DisownForgotten& disown) {
   for (const FoundTable& found : *disown.found) recover_if_forgotten(catalog, found);
   for (const TableId table : disown.tables) {
     const auto found = std::ranges::find(*disown.found, table, &FoundTable::id);
-    if (found != disown.found->end() && may_be_newest(catalog, *found)) continue;
+    const bool is_described = found != disown.found->end();
+    if (is_described && may_be_newest(catalog, *found)) continue;
     const auto is_its_job = [&](const auto& each) { return each.second.table.id == table; };
-    if (catalog.find_table(table).second == nullptr && std::ranges::none_of(catalog.table_jobs, is_its_job))
-      queue_drop_again(catalog, table);
+    if (catalog.find_table(table).second != nullptr || std::ranges::any_of(catalog.table_jobs, is_its_job)) continue;
+    if (!is_described || !queue_salvage(catalog, *found)) queue_drop_again(catalog, table);
   }
   return {};
 }
@@ -228,7 +267,7 @@ void swap_again(Catalog& catalog, const std::string& name, TableId successor, st
     note_new_schema(catalog, name, live, next);
   }
   catalog.table_jobs.erase(name);  // It alters the generation that has gone.
-  catalog.table_jobs[job_of_swap(name)] = drop_of(live);
+  queue_swap(catalog, name, live);
   live.first_id.set(catalog.level, live.first_generation());
   live.id = successor;
   live.version = version;
@@ -241,6 +280,16 @@ void swap_again(Catalog& catalog, const std::string& name, TableId successor, st
   catalog.table_jobs[job_of(successor)] = {live};
   if (!contains(catalog.drawn_tables, successor)) catalog.drawn_tables.push_back(successor);
   drop_outdated_stages(catalog);
+  salvage_before_swaps(catalog);
+}
+
+void salvage_before_swaps(Catalog& catalog) {
+  for (const auto& [name, live] : catalog.tables) {
+    const auto swap = catalog.table_jobs.find(job_of_swap(name));
+    if (swap == catalog.table_jobs.end()) continue;
+    const TableInfo& old = swap->second.table;
+    queue_salvage(catalog, {old.id, live.first_generation(), old.version - 1, old.schema});
+  }
 }
 
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over) {

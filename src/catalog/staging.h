@@ -10,8 +10,9 @@
 //
 //   1. The stage's job fences the old table in every partition at the catalog version that opened the stage. A write
 //      from an older catalog has then either been applied, before the stage's first row, or is refused.
-//   2. A node whose catalog has the stage refuses inserts and updates. For a delete it first commits AbandonStage, and
-//      then looks the table up again. The catalog's log orders that with the swap: one of them finds no stage.
+//   2. A node whose catalog has the stage refuses inserts and updates. A delete names the stage, and so acts on both
+//      tables in one entry. If its keys may mean other rows there, the node first commits AbandonStage, and then looks
+//      the table up again. The catalog's log orders that with the swap: one of them finds no stage.
 //   3. After the swap the table is closing until every partition has dropped the old one. So a node with an old catalog
 //      cannot read the old rows once a write to the new ones has been acknowledged.
 //
@@ -48,6 +49,11 @@ Result<> check_staging_level(Level level, Level needed = kStagingLevel);
 std::string job_of(TableId table);
 std::string job_of_swap(std::string_view name);
 
+// Only its owner and admins may renew, swap or abandon a stage, or begin another in its place.
+Result<> check_stage_owner(const Catalog& catalog, const CatalogChange& change, PrincipalId writer);
+// After the change has been made.
+void note_stage_owner(Catalog& catalog, const CatalogChange& change, PrincipalId author);
+
 // For apply_change().
 Result<> run(Catalog& catalog, const BeginStage& begin, std::uint64_t id_seed);
 Result<> run(Catalog& catalog, const RenewStage& renew);
@@ -59,6 +65,9 @@ Result<> run(Catalog& catalog, const DisownForgotten& disown);
 
 // For RecallSwap. The table keeps its mirror, and stays as closed to its sources as it is.
 void swap_again(Catalog& catalog, const std::string& name, TableId successor, std::uint64_t version, Schema schema);
+
+// For swaps that may have yet to reach a partition which has lost the new rows. See queue_salvage().
+void salvage_before_swaps(Catalog& catalog);
 
 void drop_stages_if(Catalog& catalog, const std::function<bool(const StagedTable&)>& is_over);
 // Those whose table has been altered or dropped.

@@ -277,6 +277,34 @@ TEST_F(Staging, NoGenerationOfAForgottenTableIsDroppedWhileItMayBeTheNewest) {
   EXPECT_EQ(catalog_.tables.at(fmt::format("recovered_{}", old.value)).id, newer.id);
 }
 
+TEST_F(Staging, ARescueSalvagesTheOldRowsOfASwapUnderWay) {
+  catalog_.level = kPinningLevel;
+  EXPECT_EQ(ask(SwapStage{"t", begin()}), "");
+  lose(2, 3);
+  EXPECT_TRUE(is_being_salvaged(catalog_, first_));
+  EXPECT_FALSE(catalog_.table_jobs.contains(job_of(first_)));
+  finish_jobs();
+  EXPECT_TRUE(catalog_.tables.begin()->first.starts_with("recovered_"));
+  EXPECT_EQ(catalog_.tables.begin()->second.schema, schema_of());
+}
+
+TEST_F(Staging, AStaleReportOfAnOldGenerationLeavesNoTable) {
+  catalog_.level = kPinningLevel;
+  replace();
+  RepeatDrop repeat{first_};
+  repeat.found.set(kPinningLevel, {first_, first_, 1, schema_of()});
+  EXPECT_TRUE(apply_command(catalog_, repeat) && apply_command(catalog_, repeat));
+  ASSERT_EQ(catalog_.table_jobs.size(), 1);
+  FinishTableJob finish{catalog_.table_jobs.begin()->first, catalog_.table_jobs.begin()->second};
+  EXPECT_EQ(*finish.job.salvages, first_);
+  finish.job.drop = true;
+  EXPECT_TRUE(apply_command(catalog_, finish) && apply_command(catalog_, repeat));
+  EXPECT_FALSE(is_being_salvaged(catalog_, first_));
+  finish_jobs();
+  EXPECT_EQ(catalog_.tables.size(), 1);
+  EXPECT_TRUE(catalog_.has_dropped(finish.job.table.id));
+}
+
 TEST_F(Staging, YearsOfReplacementsDoNotGrowTheCatalog) {
   ask(DefineTable{"u", schema_of()});
   finish_jobs();

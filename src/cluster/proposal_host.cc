@@ -1,14 +1,23 @@
 #include "cluster/proposal_host.h"
 
 #include "base/check.h"
+#include "cluster/routing/ask_all.h"
 #include "partition/deletion_room.h"
 
 namespace th::cluster {
+namespace {
+
+constexpr Duration kRoomTimeout = 1s;
+
+}  // namespace
 
 ProposalHost::ProposalHost(Context context, const Governor& governor)
     : context_(context), governor_(governor), run_(context.env.loop.random()) {
   detour::on<Propose>(context.bus, [this](Way from, const Propose& message) { on_propose(from, message); });
   detour::on<AskTime>(context.bus, [this](Way from, AskTime /*message*/) { answers_to(from); });
+  context.bus.serve<AskSpareBytes>([&env = context.env](NodeId, AskSpareBytes, Done<std::uint64_t> reply) {
+    offload(env, Pool::request, [&env] { return DeletionRoom::spare_bytes(env); }, std::move(reply));
+  });
 }
 
 void ProposalHost::on_propose(Way from, const Propose& message) {
@@ -35,12 +44,35 @@ void ProposalHost::on_propose(Way from, const Propose& message) {
 void ProposalHost::weigh(Arrival arrival) {
   std::optional<DeletionRoom> room = DeletionRoom::needed_by(arrival.command, context_.replicas, arrival.group);
   if (!room) return propose(std::move(arrival));
-  offload(
-      context_.env, Pool::request, [&env = context_.env, room = *std::move(room)] { return room.check(env); },
-      [this, arrival = std::move(arrival)](const Result<>& fits) mutable {
-        if (fits) return propose(std::move(arrival));
-        conclude(arrival.from, {arrival.id, std::unexpected(fits.error()), context_.replicas.hint(arrival.group)});
-      });
+  const GroupId group = arrival.group;
+  Done<> weighed = [this, arrival = std::move(arrival)](const Result<>& fits) mutable {
+    if (fits) return propose(std::move(arrival));
+    conclude(arrival.from, {arrival.id, std::unexpected(fits.error()), context_.replicas.hint(arrival.group)});
+  };
+  const auto count = [&env = context_.env, room = *std::move(room)]() -> Result<std::uint64_t> {
+    const std::uint64_t rows = TH_TRY(room.count_rows());
+    if (rows > 0) TH_TRY(DeletionRoom::check(rows, env.self, TH_TRY(DeletionRoom::spare_bytes(env))));
+    return rows;
+  };
+  offload(context_.env, Pool::request, count,
+          [this, group, weighed = std::move(weighed)](const Result<std::uint64_t>& rows) mutable {
+            rows ? weigh_on_followers(group, *rows, std::move(weighed)) : weighed(std::unexpected(rows.error()));
+          });
+}
+
+// One that is silent has no say, or no large key could be erased while a node is down.
+void ProposalHost::weigh_on_followers(GroupId group, std::uint64_t rows, Done<> done) {
+  if (rows == 0 || context_.env.level < kPinningLevel) return done({});
+  std::vector<NodeId> followers = context_.catalog->holders(group);
+  std::erase(followers, context_.env.self);
+  ask_all(context_.bus, followers, AskSpareBytes{}, kRoomTimeout,
+          [rows, done = std::move(done)](const Replies<AskSpareBytes>& replies) mutable {
+            Result<> fits;
+            for (const auto& [node, spare_bytes] : replies) {
+              if (fits && spare_bytes) fits = DeletionRoom::check(rows, node, *spare_bytes);
+            }
+            done(std::move(fits));
+          });
 }
 
 void ProposalHost::propose(Arrival arrival) {

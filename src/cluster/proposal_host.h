@@ -26,6 +26,7 @@ class ProposalHost {
 
   void on_propose(Way from, const Propose& message);
   void weigh(Arrival arrival);
+  void weigh_on_followers(GroupId group, std::uint64_t rows, Done<> done);
   void propose(Arrival arrival);
   void conclude(Way to, Proposed::Entry entry, Duration ride = {});
   Proposed& answers_to(Way to, Duration ride = {});

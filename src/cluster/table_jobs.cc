@@ -22,6 +22,17 @@ DropTable drop_of(const Catalog& catalog, const std::string& job_name, TableId t
   return drop;
 }
 
+PutTable put_of(const Catalog& catalog, const std::string& job_name, const TableJob& job) {
+  PutTable put{job.table.id, job.table.version, job.table.schema, job.salvages};
+  if (!job_name.contains('#')) put.first_generation.set(catalog.level, *job.table.first_id);
+  return put;
+}
+
+bool counts_rows(const Bytes& outcome) {
+  const auto put = decode<Result<WriteOutcome>>(outcome);
+  return put && *put && (*put)->inserted > 0;
+}
+
 }  // namespace
 
 TableJobs::TableJobs(Context context, Proposer& proposer) : context_(context), proposer_(proposer) {
@@ -34,16 +45,21 @@ TableJobs::TableJobs(Context context, Proposer& proposer) : context_(context), p
 void TableJobs::start_pending() {
   if (!context_.replicas.leads(kCatalogGroup)) return;
   for (const auto& [name, job] : context_.catalog->table_jobs) {
-    if (running_.size() >= kMostRunning || !running_.insert(name).second) continue;
-    start(name, job);
+    const auto running = running_.find(name);
+    if (job.drop && is_being_salvaged(*context_.catalog, job.table.id)) {
+      if (running != running_.end()) *running->second.called_off = true;
+    } else if (running == running_.end() && running_.size() < kMostRunning) {
+      running_.try_emplace(name);
+      start(name, job);
+    }
   }
 }
 
 // A stage is in every partition before its fence.
 void TableJobs::start(const std::string& name, const TableJob& job) {
-  const TableInfo& table = job.table;
-  const Bytes command = encode(job.drop ? PartitionCommand(drop_of(*context_.catalog, name, table.id))
-                                        : PutTable{table.id, table.version, table.schema});
+  const Catalog& catalog = *context_.catalog;
+  const Bytes command =
+      encode(job.drop ? PartitionCommand(drop_of(catalog, name, job.table.id)) : put_of(catalog, name, job));
   deliver(name, command, partitions(), [=, this] {
     if (job.fence.is_left_out()) return finish(name, job);
     RaiseTableFloor raise{job.fence->table, job.fence->catalog_version};
@@ -65,18 +81,21 @@ void TableJobs::deliver(const std::string& name, const Bytes& command, const std
     std::vector<GroupId> missed;
     for (std::size_t i = 0; i < groups.size(); ++i) {
       if (!outcomes[i]) missed.push_back(groups[i]);
+      if (outcomes[i] && counts_rows(*outcomes[i])) running_.at(name).has_found_rows = true;
     }
     if (missed.empty()) return then();
     TH_PROBE("cluster.table_job_retried");
     context_.env.loop.start_timer(kRetryGap, [=, this, then = std::move(then)]() mutable {
-      if (!context_.replicas.leads(kCatalogGroup)) return end(name);
+      if (!context_.replicas.leads(kCatalogGroup) || *running_.at(name).called_off) return end(name);
       deliver(name, command, missed, std::move(then));
     });
   };
-  proposer_.submit(std::move(proposals), kAttemptTimeout, std::move(answered));
+  proposer_.submit(std::move(proposals), context_.env.loop.now() + kAttemptTimeout, std::move(answered),
+                   running_.at(name).called_off);
 }
 
-void TableJobs::finish(const std::string& name, const TableJob& job) {
+void TableJobs::finish(const std::string& name, TableJob job) {
+  if (*job.salvages) job.drop = !running_.at(name).has_found_rows;
   context_.replicas.propose(kCatalogGroup, encode(CatalogCommand(FinishTableJob{name, job})),
                             [this, name](const Result<Bytes>& outcome) {
                               context_.catalog.absorb_local();

@@ -51,7 +51,8 @@ struct Ingest::Job {
   std::size_t held_bytes = 0;
   bool large = false;
   bool finished = false;
-  std::optional<Instant> lapse;  // If it gave way: until when what it has sent can still enter a log.
+  std::optional<Instant> lapse;      // If it gave way: until when what it has sent can still enter a log.
+  std::optional<Instant> fence_due;  // Until when a delete waits for the beginning of a stage.
   std::shared_ptr<const Catalog> catalog;
   bool confirmed = false;          // The catalog's leader has vouched for the node's copy since the write arrived.
   std::optional<TableInfo> noted;  // What the body is read by, if not by the catalog's table. See KeyNote.
@@ -402,12 +403,24 @@ void Ingest::commit(const JobPtr& job) {
   }
   if (auto abandon = voiding_of_stage(*job->catalog, job->write.request().table, job->table())) {
     TH_CHECK(job->write.request().kind != WriteKind::insert);
-    return unless_stored(job, [this, job, abandon = *std::move(abandon)] { cancel_replacement(job, abandon); });
+    return unless_stored(job, [this, job, abandon = *std::move(abandon)] { delete_beside_stage(job, abandon); });
   }
+  send_shares(job);
+}
+
+void Ingest::send_shares(const JobPtr& job) {
   submit(job, *std::move(job->proposals), [this, job](const auto& outcomes) { conclude(job, outcomes); });
 }
 
-void Ingest::cancel_replacement(const JobPtr& job, AbandonStage abandon) {
+void Ingest::delete_beside_stage(const JobPtr& job, AbandonStage abandon) {
+  if (job->write.erases_from_stage()) {
+    if (!is_fencing(*job->catalog, abandon.name, job->table())) return send_shares(job);
+    // Some partition may lack the stage. One that is away must not hold up the deletes of all others.
+    const Instant now = env_.loop.now();
+    if (!job->fence_due) job->fence_due = now + std::min(kLongestCatchUp, (job->deadline - now) / 2);
+    if (now < *job->fence_due)
+      return await_table_job(job, job->deadline - job->start, table_closing(abandon.name).error());
+  }
   void_stage(env_, cluster_, std::move(abandon), job->deadline, [this, job](const Result<>& voided) {
     voided ? look_up(job) : finish(job, std::unexpected(voided.error()));
   });

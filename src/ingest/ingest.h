@@ -56,7 +56,8 @@ class Ingest {
   void recall(const JobPtr& job);
   // Gives the first answer of a keyed write that all its partitions have stored, and otherwise runs `unstored`.
   void unless_stored(const JobPtr& job, Task unstored);
-  void cancel_replacement(const JobPtr& job, AbandonStage abandon);
+  void delete_beside_stage(const JobPtr& job, AbandonStage abandon);
+  void send_shares(const JobPtr& job);
   void commit(const JobPtr& job);
   void conclude(const JobPtr& job, const std::vector<Result<Bytes>>& outcomes);
   void name_rows(const JobPtr& job, const Result<WriteOutcome>& total);

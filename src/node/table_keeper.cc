@@ -60,9 +60,11 @@ void TableKeeper::compare(GroupId group) {
       recalls_[table.id] = {table.id, known.mapped(), stored->find(table.id)->layout->shape->schema};
     if (known && known.mapped() >= table.version) continue;
     TH_PROBE("node.table_put_again");
+    PutTable put{table.id, table.version, table.schema};
+    put.first_generation.set(env_.level, *table.first_id);
     replicas_.propose(
-        group, encode<PartitionCommand>(PutTable{table.id, table.version, table.schema}),
-        [](const Result<Bytes>& /*the next sweep makes up for a failure*/) {}, /*from_reserve=*/true);
+        group, encode<PartitionCommand>(put), [](const Result<Bytes>& /*the next sweep makes up for a failure*/) {},
+        /*from_reserve=*/true);
   }
   for (const auto& [id, version] : versions) {
     if (!catalog.has_dropped(id)) continue;

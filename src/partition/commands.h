@@ -70,6 +70,7 @@ struct WriteRows {
   // The version of the table by which they were read, unless that is known to have been current when the request came.
   // If a column has been changed since, the write is refused with kColumnsNewer.
   Since<4, std::uint64_t> unconfirmed_version;
+  Since<4, bool> is_staged;  // Then the rows that a delete has barred stay out. See DeleteRows::stage.
 };
 
 // Changes only the columns that each row has. See rows::plan_update().
@@ -91,6 +92,7 @@ struct UpdateRows {
   Since<3, std::uint64_t> names_version;
   Since<4, std::uint64_t> unconfirmed_version;
   Since<4, bool> fills_unless_older;  // See rows::Fill.
+  Since<4, bool> is_staged;
 };
 
 struct DeleteRows {
@@ -109,6 +111,8 @@ struct DeleteRows {
   Since<4, bool> of_mirror;  // DeletedVersions then remembers it for ever, with or without versions.
   Since<4, std::uint64_t> unconfirmed_version;
   Since<4, bool> marks_table;  // For a mirror whose rows have no key, which a copy would number anew. See AskErased.
+  // The table's stage, which has its schema. The rows leave that too, and are barred from it until the swap.
+  Since<4, TableId> stage;
 };
 
 // An empty list of values of the partition column.
@@ -140,6 +144,7 @@ struct ApplyChanges {
   Since<4, std::uint64_t> unconfirmed_version;  // As in WriteRows.
   Since<4, BatchMark> share_of;
   Since<4, CutStep> cut_step;
+  Since<4, bool> is_staged;  // As in WriteRows.
 
   // Otherwise it must leave the same state as it does in release 0.7.0.
   bool is_past_first_level() const { return version_by->has_value(); }
@@ -220,6 +225,11 @@ struct PutTable {
   TableId table;
   std::uint64_t version = 0;
   Schema schema;
+  // A replaced generation that is dropped hereby, and leaves its rows to this new table. The outcome then counts one
+  // row as inserted if the new table has any. See queue_salvage().
+  Since<4, TableId> salvages;
+  // As in DropTable, for a partition that has missed the swap, or has been restored since. Never for a stage.
+  Since<4, TableId> first_generation;
 };
 
 // Changes nothing. Its outcome is an encoded std::optional<PutTable>: the table's definition, if that is later.

@@ -231,6 +231,14 @@ Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const
   }
 }
 
+// Also for a repeat, whose first try may have come before the stage. An abandoned one is gone.
+Result<> erase_from_stage(Contents& contents, const DeleteRows& erase) {
+  auto* const stage = contents.tables.find(*erase.stage);
+  if (stage == nullptr || !TH_TRY(change(contents, *stage, erase))) return {};
+  return contents.deleted.bar(stage->rows.shape(), erase.partition_keys,
+                              TH_TRY(stage->rows.open_rows(erase.primary_keys)));
+}
+
 // A refused write changed nothing and is not remembered, so that it can be tried again. But whether an update is too
 // large depends on the stored rows, and a late copy of it must not apply after its client was refused.
 template <class Write>
@@ -256,6 +264,15 @@ Result<Bytes> apply_once(Contents& contents, const Write& write, LogIndex index)
     contents.writes.remember(write.write, encoded, place);
   }
   return encoded;
+}
+
+Result<Bytes> delete_once(Contents& contents, const DeleteRows& erase, LogIndex index) {
+  if (*erase.stage && !contents.tables.contains(*erase.stage) && !contents.dropped.contains(*erase.stage))
+    return no_table_for_rows(contents, *erase.stage);
+  Bytes outcome = TH_TRY(apply_once(contents, erase, index));
+  if (!*erase.stage) return outcome;
+  if (const auto told = decode<Outcome>(outcome); told && *told) TH_TRY(erase_from_stage(contents, erase));
+  return outcome;
 }
 
 Result<Bytes> claim_key(Contents& contents, const ClaimKey& claim, LogIndex index) {
@@ -351,6 +368,19 @@ void drop_table(Contents& contents, const DropTable& drop) {
   if (entry.mapped().sources) entry.mapped().sources->table().retire();
 }
 
+Outcome salvage(Contents& contents, const PutTable& put) {
+  auto* const old = contents.tables.find(*put.salvages);
+  if (old != nullptr && !contents.tables.contains(put.table) && !contents.dropped.contains(put.table)) {
+    const auto shape = contents.shapes->get(put.table, old->rows.shape().schema);
+    contents.tables.add(put.table, {old->version, old->rows.bequeath(shape)});
+  }
+  drop_table(contents, {*put.salvages});
+  const Outcome made = contents.put_table(put);
+  const auto* const heir = contents.tables.find(put.table);
+  if (heir == nullptr) return made;
+  return WriteOutcome{.inserted = heir->rows.version().live_rows() > 0 ? 1U : 0U};
+}
+
 std::optional<PutTable> later_definition(Contents& contents, const AskDefinition& ask) {
   auto* const table = contents.tables.find(ask.table);
   if (table == nullptr || table->version <= ask.known_version) return std::nullopt;
@@ -398,10 +428,12 @@ SourceTable& Contents::sources_of(UserTable& table) const {
 Outcome Contents::put_table(const PutTable& put) {
   if (!put.table || dropped.contains(put.table)) return unknown_table(put.table);
   auto* const known = tables.find(put.table);
+  if (known != nullptr && *put.first_generation) known->first_generation.set(3, *put.first_generation);
   if (known != nullptr && put.version <= known->version) return {};
   TH_TRY(validate(put.schema));
   if (known == nullptr) {
     tables.add(put.table, UserTable{put.version, {home, shapes->get(put.table, put.schema)}});
+    tables.at(put.table).first_generation.set(3, *put.first_generation);
   } else if (extends(put.schema, known->rows.shape().schema)) {
     known->version = put.version;
     known->rows.reshape(shapes->get(put.table, put.schema));
@@ -434,7 +466,7 @@ Result<Bytes> Contents::replay(const PartitionCommand& command, LogIndex index) 
       Overloaded{
           [&](const WriteRows& write) -> Applied { return apply_once(*this, write, index); },
           [&](const UpdateRows& update) -> Applied { return apply_once(*this, update, index); },
-          [&](const DeleteRows& erase) -> Applied { return apply_once(*this, erase, index); },
+          [&](const DeleteRows& erase) -> Applied { return delete_once(*this, erase, index); },
           [&](const ClaimKey& claim) -> Applied { return claim_key(*this, claim, index); },
           [&](const AskSource& ask) -> Applied { return ask_source(*this, ask, index); },
           [&](const UseSources& use) -> Applied { return use_sources(*this, use, index); },
@@ -443,7 +475,7 @@ Result<Bytes> Contents::replay(const PartitionCommand& command, LogIndex index) 
           [&](const AskTraces& ask) -> Applied { return ask_traces(*this, ask); },
           [&](const AskErased& ask) -> Applied { return ask_erased(*this, ask); },
           [&](const DrawTurn& draw) -> Applied { return give_turn(*this, draw, index); },
-          [&](const PutTable& put) -> Applied { return encode(put_table(put)); },
+          [&](const PutTable& put) -> Applied { return encode(*put.salvages ? salvage(*this, put) : put_table(put)); },
           [&](const AskDefinition& ask) -> Applied { return encode(later_definition(*this, ask)); },
           [&](const RaiseTableFloor& raise) -> Applied { return encode(TH_TRY(raise_floor(*this, raise, index))); },
           [&](const ExpireRows& expire) -> Applied { return encode(TH_TRY(expire_rows(*this, expire))); },

@@ -44,7 +44,9 @@ struct Contents {
 
     template <class Command>
     DeletedVersions::Scope scope_of(const Command& command) const {
-      return {*command.first_generation, emptied->truncation};
+      DeletedVersions::Scope scope{*command.first_generation, emptied->truncation};
+      if constexpr (requires { command.is_staged; }) scope.is_staged = *command.is_staged;
+      return scope;
     }
     template <class Self, class Visit>
     void for_each_table(this Self& self, Visit& visit) {

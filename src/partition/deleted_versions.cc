@@ -73,6 +73,8 @@ class KeyHasher {
     }
     if (scope_.truncation != 0) writer.put(scope_.truncation);
     if (shape_.schema.heritage->era != 0) writer.put(shape_.schema.heritage->era);
+    if (const std::uint64_t since = shape_.schema.heritage->versioned_since; version_by_ && since != 0)
+      writer.put(~since);  // No era is so high.
     if (!is_rescaled) writer.put(std::string_view(scales));
     KeyHash hash;
     std::memcpy(hash.data(), sha256(bytes_).data(), sizeof hash);
@@ -92,10 +94,19 @@ class KeyHasher {
   Bytes bytes_;
 };
 
-Versioned mark_of(TableId table) {
+Versioned mark_named(std::string_view name) {
   Versioned mark;
-  std::memcpy(mark.hash.data(), sha256(fmt::format("erased {}", table.value)).data(), sizeof mark.hash);
+  std::memcpy(mark.hash.data(), sha256(name).data(), sizeof mark.hash);
   return mark;
+}
+
+Versioned mark_of(TableId table) { return mark_named(fmt::format("erased {}", table.value)); }
+Versioned mark_of_bars(TableId stage) { return mark_named(fmt::format("barred {}", stage.value)); }
+
+// A partition key is an integer or a string.
+template <class Key>
+Versioned bar_of(TableId stage, const Key& partition_key) {
+  return mark_named(fmt::format("barred {} {}", stage.value, partition_key));
 }
 
 Result<std::vector<Versioned>> versions_of(const rows::Shape& shape, Scope scope, ColumnId version_by,
@@ -134,6 +145,19 @@ Result<std::vector<Found>> find_deletes(rows::Table& versions, std::span<const V
   RowBatch keys{.columns = kPositions};
   for (const Versioned& row : rows) keys.cells.insert(keys.cells.end(), {row.hash[0], row.hash[1], Value(), Value()});
   return find_versions(versions, keys, kVersion);
+}
+
+// The bar of a primary key is its hash under the stage's own id, which is no table's first generation.
+Result<std::vector<bool>> find_bars(rows::Table& versions, const rows::Shape& stage, const RowBatch& batch) {
+  std::vector<Versioned> bars = TH_TRY(versions_of(stage, {}, {}, batch));
+  for (std::uint32_t index = 0; index < batch.rows(); ++index) {
+    const Value& key = batch.row(index)[stage.partition];
+    const auto* text = std::get_if<std::string_view>(&key);
+    bars.push_back(text != nullptr ? bar_of(stage.table, *text) : bar_of(stage.table, std::get<std::int64_t>(key)));
+  }
+  std::vector<bool> is_barred(batch.rows());
+  for (const Found& bar : TH_TRY(find_deletes(versions, bars))) is_barred[bar.index % batch.rows()] = true;
+  return is_barred;
 }
 
 // Gives each the greater of its version and that of an earlier delete, and returns where those are.
@@ -275,14 +299,20 @@ Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope s
                                                ErasedRows erased, bool by_version) {
   const bool versions_decide = by_version && shape.version;
   rows::RowSet outdated;
-  if ((!versions_decide && erased == ErasedRows::unknown) || empty()) return outdated;
+  const bool has_bars =
+      scope.is_staged && !TH_TRY(find_deletes(versions_, std::array{mark_of_bars(shape.table)})).empty();
+  if ((!versions_decide && erased == ErasedRows::unknown && !has_bars) || empty()) return outdated;
   const bool come_back = erased == ErasedRows::come_back;
   const auto mark = [&](const RowBatch& slice, std::uint32_t first) -> Result<> {
     std::vector<rows::Place> forgotten;
     std::vector<std::optional<bool>> stays_out(slice.rows());
-    if (shape.version) {
+    const auto is_barred = has_bars ? TH_TRY(find_bars(versions_, shape, slice)) : std::vector<bool>();
+    for (std::size_t index = 0; index < is_barred.size(); ++index)
+      if (is_barred[index]) stays_out[index] = true;
+    if (shape.version && (versions_decide || erased != ErasedRows::unknown)) {
       const std::vector<Versioned> written = TH_TRY(versions_of(shape, scope, shape.schema.version_by, slice));
       for (const Found& deleted : TH_TRY(find_deletes(versions_, written))) {
+        if (stays_out[deleted.index]) continue;
         const bool is_forgotten = come_back && !versions_decide;
         if (is_forgotten) forgotten.push_back(deleted.place);
         stays_out[deleted.index] = !is_forgotten && written[deleted.index].version <= deleted.version;
@@ -303,6 +333,25 @@ Result<rows::RowSet> DeletedVersions::outdated(const rows::Shape& shape, Scope s
   };
   TH_TRY(rows.for_each_slice(mark));
   return outdated;
+}
+
+Result<> DeletedVersions::bar(const rows::Shape& stage, const abi::Values& partition_keys,
+                              const EncodedRows& primary_keys) {
+  std::vector<Versioned> bars;
+  std::visit(
+      [&](const auto& keys) {
+        for (const auto& key : keys) bars.push_back(bar_of(stage.table, key));
+      },
+      partition_keys);
+  TH_TRY(primary_keys.for_each_slice([&](const RowBatch& slice, std::uint32_t /*first*/) -> Result<> {
+    const std::vector<Versioned> keys = TH_TRY(versions_of(stage, {}, {}, slice));
+    for (std::uint32_t index = 0; index < slice.rows(); ++index) {
+      if (!stage.version || !version_in(slice.row(index)[*stage.version])) bars.push_back(keys[index]);
+    }
+    return {};
+  }));
+  if (!bars.empty()) bars.push_back(mark_of_bars(stage.table));
+  return remember(versions_, bars, kForEver);
 }
 
 Result<> DeletedVersions::mark(TableId table) {

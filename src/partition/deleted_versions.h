@@ -23,6 +23,7 @@ class DeletedVersions {
   struct Scope {
     TableId first_generation;      // None stands for the table itself.
     std::uint64_t truncation = 0;  // See Emptied.
+    bool is_staged = false;        // See bar().
   };
 
   explicit DeletedVersions(rows::Table versions) : versions_(std::move(versions)) {}
@@ -36,6 +37,9 @@ class DeletedVersions {
   // the deletes of rows that come back are forgotten.
   Result<rows::RowSet> outdated(const rows::Shape& shape, Scope scope, const EncodedRows& rows,
                                 ErasedRows erased = ErasedRows::unknown, bool by_version = true);
+  // Makes these rows outdated for all who fill the stage, whose source may still have them. Rows that name a version
+  // are left to that. A copy may take any time, so bars do not expire, but they mean nothing after the swap.
+  Result<> bar(const rows::Shape& stage, const abi::Values& partition_keys, const EncodedRows& primary_keys);
   // See AskErased.
   Result<> mark(TableId table);
   Result<bool> is_marked(TableId table);

@@ -12,7 +12,7 @@ constexpr std::uint64_t kBytesForARow = 40;
 // The reserve has room for these, as it has for a write.
 constexpr std::uint64_t kFewRows = 65536;
 
-Result<std::uint64_t> count_rows(const PartitionVersion& version, TableId table, const abi::Values& keys) {
+Result<std::uint64_t> rows_of_keys(const PartitionVersion& version, TableId table, const abi::Values& keys) {
   const ScanSpec spec{.table = table};
   Scanner scanner(spec);
   TH_TRY(scanner.open(version, &keys));
@@ -35,25 +35,35 @@ std::optional<DeletionRoom> DeletionRoom::needed_by(std::string_view command, co
     return std::nullopt;
   DeletionRoom room;
   room.version_ = partition->version();
-  const rows::TableVersion* const table = room.version_->find(erase->table);
-  if (table == nullptr || table->live_rows() <= kFewRows || !(table->layout->shape->version || *erase->of_mirror))
-    return std::nullopt;
-  room.table_ = erase->table;
+  std::uint64_t rows = 0;
+  for (const TableId id : {erase->table, *erase->stage}) {
+    const rows::TableVersion* const table = id ? room.version_->find(id) : nullptr;
+    if (table == nullptr || !(table->layout->shape->version || *erase->of_mirror)) continue;
+    rows += table->live_rows();
+    room.tables_.push_back(id);
+  }
+  if (rows <= kFewRows) return std::nullopt;
   room.keys_ = std::move(erase->partition_keys);
   return room;
 }
 
-Result<> DeletionRoom::check(Env& env) const {
+Result<std::uint64_t> DeletionRoom::count_rows() const {
+  std::uint64_t rows = 0;
+  for (const TableId table : tables_) rows += TH_TRY(rows_of_keys(*version_, table, keys_));
+  return rows > kFewRows ? rows : 0;
+}
+
+Result<std::uint64_t> DeletionRoom::spare_bytes(Env& env) {
   const std::uint64_t free_bytes = TH_TRY(env.disk.free_bytes());
-  const std::uint64_t spare_bytes = free_bytes - std::min(free_bytes, env.limits.disk_reserve_bytes);
-  const std::uint64_t most_rows = std::max(spare_bytes / kBytesForARow, kFewRows);
-  if (version_->find(table_)->live_rows() <= most_rows) return {};
-  const std::uint64_t rows = TH_TRY(count_rows(*version_, table_, keys_));
-  if (rows <= most_rows) return {};
+  return free_bytes - std::min(free_bytes, env.limits.disk_reserve_bytes);
+}
+
+Result<> DeletionRoom::check(std::uint64_t rows, NodeId node, std::uint64_t spare_bytes) {
+  if (rows * kBytesForARow <= spare_bytes) return {};
   return fail(Code::disk_full, "disk_full",
               "remembering the delete of this key's {} rows takes {} MiB, and node {} has {} MiB beyond its reserve; "
               "free some space, or delete the rows in parts by their primary keys",
-              rows, rows * kBytesForARow / 1_MiB, env.self, spare_bytes / 1_MiB);
+              rows, rows * kBytesForARow / 1_MiB, node, spare_bytes / 1_MiB);
 }
 
 }  // namespace th

@@ -182,7 +182,7 @@ TEST_P(Swapping, ANodeThatMissedTheStageLosesNoWriteAndRevivesNoRow) {
     });
     replacer.check_writes();
   }
-  EXPECT_EQ(replacer.live(), 4);
+  EXPECT_EQ(replacer.live(), 8);
 }
 
 // The drop reaches no partition for a while, and one gateway has yet to hear of the swap.

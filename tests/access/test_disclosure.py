@@ -1,5 +1,6 @@
 """What a token without rights, the nodes' secret and the audit log give away."""
 
+import base64
 import hmac
 import json
 import re
@@ -155,3 +156,42 @@ def test_anothers_erased_result_looks_like_no_result(cluster: Cluster) -> None:
 def test_no_answer_may_be_cached(cluster: Cluster) -> None:
     for path in ("/", "/v1/principals", "/metrics", "/nowhere"):
         assert cluster.retrying("GET", path).headers.get("cache-control") == "no-store"
+
+
+def test_only_readers_and_the_monitoring_token_see_sizes_and_loads_in_the_metrics(cluster: Cluster) -> None:
+    Ledger(cluster).write()
+    cluster.call("risk/summary", ALL_TIME).ok()
+
+    def series(token: str) -> set[str]:
+        text = cluster.retrying("GET", "/metrics", token=token).body.decode()
+        return set(re.findall(r"^tallyhost_\w+", text, re.MULTILINE))
+
+    secret = (cluster.dir / "secret").read_bytes().strip()
+    monitored = series(hmac.digest(secret, b"tallyhost monitoring token", "sha256").hex())
+    narrow, everything = series(token_with(cluster, "narrow")), series(cluster.token)
+    sizes = {name for name in everything if re.search("_bytes|_seconds_total|_ratio", name)}
+    assert len(sizes & monitored) > 10
+    assert narrow & sizes == {"tallyhost_disk_free_bytes"}
+    assert narrow >= everything & set(re.findall(r"tallyhost_\w+", (ROOT / "packaging/alerts.yml").read_text()))
+
+
+MIRRORS_COUNT = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a Delta mirror needs its counts")
+
+
+@pytest.mark.parametrize("is_mirror", [False, pytest.param(True, marks=MIRRORS_COUNT)])
+def test_a_writer_cannot_count_the_rows(start_cluster: StartCluster, is_mirror: bool) -> None:
+    cluster = start_cluster(nodes=1, partitions=1)
+    table = create_with(cluster)
+    cluster.insert(table, [{"k": number, "id": 0} for number in range(37)])
+    if is_mirror:
+        cluster.retrying("PUT", f"/v1/tables/{table}/mirror?source=s").ok()
+
+    def count(token: str) -> int:
+        headers = {"Content-Type": "application/octet-stream", "Tallyhost-Losses": "0"}
+        sweep = bytes([9, *[0] * 8, 1])  # Nine fields, of which the last is SweepSource::counts_all.
+        answer = cluster.retrying("POST", f"/v1/tables/{table}/sweeps", sweep, headers=headers, token=token)
+        return base64.b64decode(answer.ok()["encoded"])[1]
+
+    assert count(cluster.token) == 37
+    if count(token_with(cluster, "writer", write=[table])) != 1:
+        pytest.fail("the writer was told more than that there are rows")

@@ -216,6 +216,7 @@ def test_only_an_admin_swaps_in_a_new_schema_and_the_log_says_who(cluster: Clust
             403,
             "no_right",
         )
+    cluster.retrying("DELETE", f"{path}/stages/{stage}").ok()
     stage = begin(token=token)
     cluster.retrying("POST", f"{path}/stages/{stage}/swap", token=token, node=1).ok()
     eventually(lambda: f"audit: POST {path}/stages/{stage}/swap by importer: 200" in cluster.log(1))

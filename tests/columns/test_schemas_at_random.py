@@ -1,4 +1,5 @@
-"""Draws changes of columns, new schemas and swaps beside keyed writes through all nodes, and compares with a model.
+"""Draws changes of columns, new schemas, swaps, purges and rescues beside keyed writes through all nodes, and compares
+with a model.
 
 The first request after a change often waits on a node that was paused while the change was made.
 """
@@ -42,7 +43,7 @@ class Run:
         self.rows: Rows = {}
         self.deleted: dict[Key, int] = {}
         self.requests: list[Request] = []
-        self.count, self.awake = 0, cluster.ids
+        self.count, self.awake, self.losses = 0, cluster.ids, "0"
         cluster.create_table("t", self.schema())
 
     def schema(self) -> dict[str, Any]:
@@ -72,7 +73,7 @@ class Run:
     def send(self, request: Request, query: str = "") -> Response:
         headers = {"Content-Type": "text/csv", "Idempotency-Key": request.key}
         if query:
-            headers["Tallyhost-Losses"] = "0"  # Only a command may name a turn.
+            headers["Tallyhost-Losses"] = self.losses  # Only a command may name a turn.
         node = self.draw.choice(self.awake)
         return self.cluster.retrying("POST", f"{PATH}/{request.path}{query}", request.body, headers=headers, node=node)
 
@@ -103,6 +104,19 @@ class Run:
             if key in self.rows and self.rows[key][0] <= version:
                 del self.rows[key]
 
+    def erase(self) -> None:
+        """Deletes a partition key, or some rows whatever their versions."""
+        k, headers = self.draw.randrange(12), {"Idempotency-Key": self.fresh_name()}
+        keys = [key for key in self.rows if key[0] == k]
+        if self.draw.random() < 0.5:
+            request: tuple[str, str, Any] = ("DELETE", f"{PATH}/rows?key={k}", None)
+        else:
+            keys = self.draw.sample(sorted(self.rows), min(3, len(self.rows)))
+            request = ("POST", f"{PATH}/deletions", [{"k": k, "line": line} for k, line in keys])
+        answer = self.cluster.retrying(*request, headers=headers, node=self.draw.choice(self.awake))
+        assert answer.ok() == {"deleted": len(keys)}
+        self.deleted.update({key: self.rows.pop(key)[0] for key in keys})
+
     def repeat(self) -> None:
         for request in self.draw.sample(self.requests, min(4, len(self.requests))):
             answer = self.send(request)
@@ -119,21 +133,25 @@ class Run:
         self.finish(self.prepare("rows?on_conflict=replace", rival), rival, f"&turn={turn + 1}")
         request = self.prepare("rows?on_conflict=replace", rows)
         assert refusal(self.send(request, f"&turn={turn}")) == (409, "overtaken")
-        self.swap()
+        self.swap(may_erase=False)  # That would keep the versions of rows which the model lacks.
         self.finish(request, rows, f"&turn={turn + 2}")
 
     # ---- Changes
 
-    def swap(self, schema: Any = None) -> None:
+    def swap(self, schema: Any = None, *, may_erase: bool = True) -> None:
         cluster, marks = self.cluster, self.cluster.retrying("GET", PATH, node=1).headers
         headers = {name: marks[name] for name in ("tallyhost-table-id", "tallyhost-table-version")}
         headers["Idempotency-Key"] = self.fresh_name()
         stage = cluster.retrying("POST", f"{PATH}/stages", schema, headers=headers, node=1).ok()["stage"]
         rows = [{"k": k, "line": line, "v": v, self.note: note} for (k, line), (v, note) in self.rows.items()]
         into = {"Tallyhost-Table-Id": str(stage), "Idempotency-Key": "all"}
-        assert cluster.retrying("POST", f"{PATH}/rows", rows, headers=into, node=1).ok()["inserted"] == len(rows)
+        if schema is None and may_erase and self.draw.random() < 0.5:
+            self.erase()
+        filled = cluster.retrying("POST", f"{PATH}/rows", rows, headers=into, node=1).ok()
+        assert filled["inserted"] == len(self.rows)
         if schema is None:
             self.repeat()
+            self.draw.choice([self.erase if may_erase else self.delete, self.delete])()
         cluster.retrying("POST", f"{PATH}/stages/{stage}/swap", node=1).ok()
 
     def new_schema(self) -> None:
@@ -160,6 +178,38 @@ class Run:
         (drop(self.cluster, "t", "spare") if self.has_spare else alter(self.cluster, "t", "spare", type="int32")).ok()
         self.has_spare = not self.has_spare
 
+    def purge(self) -> None:
+        self.cluster.cli("table", "purge", "t")
+
+    def rescue(self) -> None:
+        """The last data node's disk has all the writes, and in half of the rescues misses a swap."""
+        cluster, status = self.cluster, self.cluster.await_healthy()
+        *lost, survivor = sorted(status["partitions"][0]["replicas"])
+        self.purge()  # It waits for every replica.
+        misses_swap = self.draw.random() < 0.5
+        before = (dict(self.rows), dict(self.deleted), list(self.requests))
+        if misses_swap:
+            cluster.kill(survivor)
+            self.awake = [node for node in cluster.ids if node != survivor]
+            self.swap()
+            self.awake = cluster.ids
+        cluster.kill(*lost)
+        for node in lost:
+            cluster.wipe(node)
+        for node in [*lost, survivor] if misses_swap else lost:
+            cluster.start(node)
+        cluster.cli("declare-lost", *lost, "--yes", "--keep-tokens")
+        cluster.await_healthy()
+        self.purge()
+        self.losses = cluster.retrying("GET", PATH).headers["tallyhost-losses"]
+        self.rows, self.deleted, self.requests = before
+        others = {table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]} - {"t"}
+        assert len(others) == misses_swap
+        for name in others:
+            self.compare(name)
+            cluster.retrying("DELETE", f"/v1/tables/{name}").ok()
+        self.swap(may_erase=False)  # The table may lack the model's rows until then.
+
     def behind_a_node(self, change: Callable[[], None]) -> None:
         cluster, late = self.cluster, self.cluster.ids[-1]
         cluster.pause(late)
@@ -180,7 +230,7 @@ class Run:
         connection.close()
         self.finish(request, rows)
 
-    def compare(self) -> None:
+    def compare(self, table: str = "t") -> None:
         def ask(sql: str) -> Any:
             node = self.draw.choice(self.cluster.ids)
             answer = self.cluster.retrying("POST", "/v1/query", {"sql": sql}, headers=PATIENT, node=node)
@@ -188,8 +238,8 @@ class Run:
             return json.loads(answer.body, parse_float=Decimal)["rows"]
 
         nulls = sum(note is None for _, note in self.rows.values())
-        assert ask(f"select count(*) as n from t where {self.note} is null") == [{"n": nulls}]
-        stored = ask(f"select k, line, v, {self.note} as note from t limit 1000")
+        assert ask(f"select count(*) as n from {table} where {self.note} is null") == [{"n": nulls}]
+        stored = ask(f"select k, line, v, {self.note} as note from {table} limit 1000")
         assert len(stored) == len(self.rows)
         assert {(row["k"], int(row["line"])): (row["v"], row["note"]) for row in stored} == self.rows
 
@@ -198,10 +248,12 @@ class Run:
 def test_drawn_schemas(start_cluster: StartCluster, seed: int) -> None:
     run = Run(start_cluster(gateways=3, partitions=6), seed)
     changes = [run.swap, run.new_schema, run.new_schema, run.allow_nulls, run.rename, run.add_or_drop]
-    writes = [run.write, run.write, run.delete, run.delete, run.repeat, run.write_across_a_swap]
+    writes = [run.write, run.write, run.delete, run.delete, run.repeat, run.write_across_a_swap, run.erase]
     run.write()
     run.behind_a_node(run.allow_nulls)
-    for step in run.draw.choices(changes + writes, k=STEPS):
+    steps = [*run.draw.choices(changes + writes, k=STEPS), run.purge, run.rescue, run.rescue]
+    run.draw.shuffle(steps)
+    for step in steps:
         is_missed = step in changes and run.draw.random() < 0.15
         print(step.__name__, is_missed, run.schema()["columns"])
         run.behind_a_node(step) if is_missed else step()

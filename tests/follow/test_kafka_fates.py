@@ -195,7 +195,7 @@ def test_the_table_ends_as_the_source(start_cluster: StartCluster, broker: Broke
 
 @pytest.mark.parametrize(
     ("cause", "victim"),
-    [("--copy-again", "follower"), ("truncation", "follower"), ("truncation", "node"), ("truncation", "stage")],
+    [("--copy-again", "follower"), *(("truncation", each) for each in ("follower", "node", "stage", "delete"))],
 )
 def test_a_swap_is_whole_wherever_it_is_struck(
     start_cluster: StartCluster, broker: Broker, cause: str, victim: str
@@ -219,12 +219,17 @@ def test_a_swap_is_whole_wherever_it_is_struck(
         follower.process.kill()
 
     def void_stage() -> None:
+        if stage := cluster.retrying("GET", f"/v1/tables/{table}").headers.get("tallyhost-stage"):
+            cluster.retrying("DELETE", f"/v1/tables/{table}/stages/{stage}").ok()
+
+    def delete_beside_stage() -> None:
         cluster.retrying("DELETE", f"/v1/tables/{table}/rows?key=-1").ok()
 
     def restart_node() -> None:
         cluster.kill(node := cluster.status()["catalog"]["leader"])
         cluster.start(node)
 
+    strikes = {"follower": kill_follower, "node": restart_node, "stage": void_stage, "delete": delete_beside_stage}
     with relay(cluster, admit) as url:
         relayed = [*arguments, "--url", url, "--token", cluster.token, *([cause] if cause == "--copy-again" else [])]
         for step in itertools.count(1):
@@ -234,7 +239,7 @@ def test_a_swap_is_whole_wherever_it_is_struck(
                 source.change(40)
                 source.make_topic()
             seen.clear()
-            ambush.lay(step, {"follower": kill_follower, "node": restart_node, "stage": void_stage}[victim])
+            ambush.lay(step, strikes[victim])
             with following(cluster, table, *relayed) as follower:
                 eventually(ambush.has_struck)
                 has_swapped = any("swap" in request for request in seen[: step - 1])

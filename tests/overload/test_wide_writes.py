@@ -76,6 +76,20 @@ def test_c1_rows_that_outgrow_their_body_are_refused_in_bounded_memory(start_clu
     assert peak_mib(cluster) < MOST_MIB
 
 
+def test_short_rows_of_one_partition_are_refused_or_stored_in_bounded_memory(start_cluster):
+    cluster = start_cluster(nodes=1)
+    cluster.create_table("t", {"columns": [{"name": "k", "type": "int64"}], "partition_by": "k", "primary_key": ["k"]})
+    cluster.insert("t", [{"k": 1}])
+
+    def post(rows):
+        return cluster.retrying("POST", "/v1/tables/t/rows", "k\n" + "1\n" * rows, headers={"Content-Type": "text/csv"})
+
+    assert post(4_500_000).ok() == {"inserted": 0, "duplicates": 4_500_000}
+    response = post(2**25 - 10)
+    assert (response.status, response.json()["reason"]) == (413, "partition_bytes")
+    assert peak_mib(cluster) < MOST_MIB / 2
+
+
 def test_c1_a_log_with_a_wide_write_opens_in_bounded_memory(start_cluster, tmp_path):
     with tarfile.open(FIXTURES / "logs" / "wide-write.tar.xz") as archive:
         archive.extractall(tmp_path, filter="tar")

@@ -35,9 +35,24 @@ def test_a_writer_replaces_all_rows_at_once(cluster: Cluster) -> None:
     assert table.counts() == {1: ROWS, 7: 1}
 
 
+def test_only_its_owner_and_admins_can_end_a_stage(cluster: Cluster) -> None:
+    table = Table(cluster)
+    owner, other = (token_with(cluster, name, {"write": [table.name]}) for name in ("owner", "other"))
+    stage = table.stage(1, token=owner)
+    foreign = Stage(table, stage.id, {"token": other})
+    assert {refusal(each) for each in (foreign.swap(), foreign.send("DELETE"), foreign.send("PUT"))} == {
+        (403, "no_right")
+    }
+    assert refusal(table.try_to_begin(token=other)) == (409, "being_replaced")
+    assert table.counts() == {0: ROWS}
+    stage.swap().ok()
+    stage = table.stage(2, token=other)
+    Stage(table, stage.id, {}).send("DELETE").ok()
+    assert refusal(stage.swap()) == (409, "stage_gone")
+    assert table.counts() == {1: ROWS}
+
+
 VOIDINGS: dict[str, tuple[Callable[[Table, Stage], object], int]] = {
-    "a delete of a key": (lambda table, _: table.send("DELETE", "/rows?key=5").ok(), ROWS - 1),
-    "a delete of rows": (lambda table, _: table.send("POST", "/deletions", [{"id": 5}]).ok(), ROWS - 1),
     "a purge": (lambda table, _: table.send("POST", "/purge").ok(), ROWS),
     "an alteration": (lambda table, _: table.send("PUT", "", WIDER).ok(), ROWS),
     "another stage": (lambda table, _: table.stage(2).send("DELETE").ok(), ROWS),
@@ -146,8 +161,8 @@ def test_a_gateway_that_missed_the_stage_loses_no_write_and_revives_no_row(start
     with cluster.queued(4, "POST", f"{table.path}/deletions", [{"id": 5}], {"Idempotency-Key": "d"}) as delete:
         cluster.resume(4)
         assert delete().ok()["deleted"] == 1
-    assert refusal(stage.swap()) == (409, "stage_gone")
-    assert table.counts() == {0: ROWS - 1}
+    stage.swap().ok()
+    assert table.counts() == {2: ROWS - 1}
 
 
 def test_a_gateway_that_missed_the_swap_reads_and_writes_the_new_rows(start_cluster: StartCluster) -> None:

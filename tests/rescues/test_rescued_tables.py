@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from conftest import StartCluster
-from harness import eventually
+from harness import Cluster, eventually
 from test_erasure import holders
 
 COLUMNS = [{"name": "id", "type": "int64"}, {"name": "text", "type": "string"}]
@@ -83,27 +83,60 @@ def test_a_partition_that_goes_on_with_an_old_copy_learns_of_the_changes_of_tabl
     assert holders(cluster.dir, ["SECRETxyzzy"]) == []
 
 
-@pytest.mark.xfail(reason="the swap is repeated where the new rows are lost", raises=AssertionError, strict=True)
-def test_a_partition_that_missed_a_replacement_keeps_its_old_rows(start_cluster: StartCluster, tmp_path: Path) -> None:
+def replace(cluster: Cluster, folder: Path, text: str) -> None:
+    (file := folder / f"{text}.csv").write_text("id,text\n" + "".join(f"{key},{text}\n" for key in range(100)))
+    cluster.cli("load", "t", "--replace", file)
+
+
+def rows_by_table(cluster: Cluster) -> dict[str, dict[int, str]]:
+    names = [table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]]
+    answers = {name: cluster.retrying("POST", "/v1/query", {"sql": f"select * from {name}"}).ok() for name in names}
+    return {name: {row["id"]: row["text"] for row in answer["rows"]} for name, answer in answers.items()}
+
+
+@pytest.mark.parametrize("past", ["none", "a swap", "a swap and a restore"])
+def test_a_partition_that_missed_a_replacement_keeps_its_old_rows(
+    start_cluster: StartCluster, tmp_path: Path, past: str
+) -> None:
     cluster = start_cluster(nodes=5, partitions=10)
     cluster.create_table("t", SCHEMA)
     cluster.insert("t", [{"id": key, "text": "old"} for key in range(100)])
+    if past != "none":
+        replace(cluster, tmp_path, "old")
+    if past == "a swap and a restore":
+        cluster.cli("backup", tmp_path / "backup")
+        cluster.down()
+        cluster = start_cluster(nodes=5, partitions=10)
+        cluster.cli("restore", tmp_path / "backup")
     cluster.cli("table", "purge", "t")  # It waits for every replica.
     status = cluster.await_healthy()
     pair = set(cluster.ids) - set(status["catalog"]["replicas"])
     (third,) = next(set(each["replicas"]) - pair for each in status["partitions"] if pair < set(each["replicas"]))
 
     cluster.kill(third)
-    (file := tmp_path / "new.csv").write_text("id,text\n" + "".join(f"{key},new\n" for key in range(100)))
-    cluster.cli("load", "t", "--replace", file)
+    replace(cluster, tmp_path, "new")
     cluster.kill(*pair)
     for node in pair:
         cluster.wipe(node)
     for node in (third, *pair):
         cluster.start(node)
     cluster.cli("declare-lost", *pair, "--yes")
-    cluster.cli("table", "purge", "t")
+    if past == "none":
+        cluster.cli("table", "purge", "t")
+    eventually(lambda: len(cluster.retrying("GET", "/v1/tables").ok()["tables"]) == 2, "the recovered table")
 
-    names = [table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]]
-    answers = [cluster.retrying("POST", "/v1/query", {"sql": f"select id from {name}"}).ok() for name in names]
-    assert {row["id"] for answer in answers for row in answer["rows"]} == set(range(100))
+    found = rows_by_table(cluster)
+    (recovered,) = set(found) - {"t"}
+    assert recovered.startswith("recovered_")
+    assert found[recovered] == {key: "old" for key in range(100) if key not in found["t"]}
+    assert set(found["t"].values()) == {"new"}
+
+    cluster.await_healthy()
+    cluster.cli("table", "purge", "t")
+    cluster.down()
+    cluster.up()
+    assert rows_by_table(cluster) == found
+    cluster.retrying("DELETE", f"/v1/tables/{recovered}").ok()
+    replace(cluster, tmp_path, "last")
+    cluster.cli("table", "purge", "t")
+    assert rows_by_table(cluster) == {"t": dict.fromkeys(range(100), "last")}

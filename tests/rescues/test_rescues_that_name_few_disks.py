@@ -2,8 +2,10 @@
 
 import datetime
 import shutil
+import signal
 import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -26,11 +28,41 @@ def load(cluster: Cluster, folder: Path) -> str:
     return done.stderr if done.returncode else ""
 
 
-@pytest.mark.parametrize("is_cut_short", [False, True])
+def cut_a_declaration_short(cluster: Cluster, gateway: int) -> None:
+    """Node 2 hears of the loss, and the catalog cannot record it without node 3. Then all forget what is in memory."""
+    eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice")
+    cluster.pause(3)
+    command = [TALLYHOST, "declare-lost", "1", "--yes", "--keep-tokens", *as_operator(cluster, gateway)]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
+        try:
+            eventually((cluster.data_dir(2) / "cluster/doubted").exists, "node 2 to hear of the loss")
+            cluster.kill(gateway)
+        finally:
+            first.kill()
+    assert first.returncode == -signal.SIGKILL
+    cluster.kill(2, 3)
+    for node in (2, 3, gateway):
+        cluster.start(node)
+    eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice to repeat it")
+
+
+def race_a_declaration(cluster: Cluster, _: int) -> None:
+    """Its node dies once the catalog has a leader again, which may or may not have recorded the loss."""
+    eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice")
+    command = [TALLYHOST, "declare-lost", "1", "--yes", "--keep-tokens", *as_operator(cluster, 2)]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
+        while first.poll() is None and cluster.request("GET", "/v1/tables", node=2).status != 200:
+            time.sleep(0.002)
+        first.kill()
+        cluster.kill(2)
+    cluster.start(2)
+
+
+@pytest.mark.parametrize("first_try", [None, cut_a_declaration_short, race_a_declaration])
 def test_one_lost_disk_beside_an_old_copy_closes_the_tables(
-    start_cluster: StartCluster, tmp_path: Path, is_cut_short: bool
+    start_cluster: StartCluster, tmp_path: Path, first_try: Callable[[Cluster, int], None] | None
 ) -> None:
-    cluster = start_cluster(partitions=4)
+    cluster = start_cluster(partitions=4, gateways=1 if first_try is cut_a_declaration_short else 0)
     cluster.create_table("t", SCHEMA)
     cluster.await_healthy()
     cluster.stop(2)
@@ -45,15 +77,8 @@ def test_one_lost_disk_beside_an_old_copy_closes_the_tables(
     shutil.copytree(tmp_path / "copy", cluster.data_dir(2), dirs_exist_ok=True)
     cluster.start(2)
     cluster.start(3)
-    if is_cut_short:  # Once the catalog has a leader again, and mostly before that has recorded the loss.
-        eventually(lambda: "declare-lost" in cluster.cli("status", check=False).stdout, "the advice")
-        command = [TALLYHOST, "declare-lost", "1", "--yes", "--keep-tokens", *as_operator(cluster, 2)]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as first:
-            while first.poll() is None and cluster.request("GET", "/v1/tables", node=2).status != 200:
-                time.sleep(0.002)
-            first.kill()
-            cluster.kill(2)
-        cluster.start(2)
+    if first_try:
+        first_try(cluster, cluster.ids[-1])
     declare(cluster, 1)
     assert "source open" in load(cluster, tmp_path)
 

@@ -81,7 +81,7 @@ class Run:
         return {row["k"] for row in found}
 
     def swap_for_a_copy(self, draw: random.Random) -> bool:
-        """False if a delete has voided the stage."""
+        """False if the stage was given up."""
         described = self.cluster.retrying("GET", PATH, node=1).headers
         headers = {name: described[name] for name in ("tallyhost-table-id", "tallyhost-table-version")}
         begun = self.cluster.retrying("POST", f"{PATH}/stages", headers=headers, node=1)

@@ -1,8 +1,9 @@
 """A change feed may repeat and reorder its events, deletes among them."""
 
+import json
 import random
 
-from small_tables import stored
+from small_tables import create, stored
 
 SCHEMA = {
     "columns": [{"name": "k", "type": "int64"}, {"name": "id", "type": "string"}, {"name": "version", "type": "int64"}],
@@ -72,3 +73,18 @@ def test_an_erased_key_stays_erased_and_leaves_no_value(start_cluster, tmp_path)
     row = {"k": 1, "id": "zQ8xK2mVw7Lp", "version": 5}
     assert cluster.insert("feed", [row]) == {"inserted": 0, "duplicates": 0, "stale": 1}
     assert cluster.insert("feed", [{**row, "version": 6}]) == {"inserted": 1, "duplicates": 0}
+
+
+def test_a_row_that_came_back_without_versions_outlasts_their_return(cluster, tmp_path):
+    name, file = create(cluster, SCHEMA), tmp_path / "rows.json"
+    rows = [{"k": 1, "id": "back", "version": 1}, {"k": 1, "id": "gone", "version": 1}]
+    cluster.retrying("POST", f"/v1/tables/{name}/deletions", [{**rows[0], "version": 5}]).ok()
+    cluster.create_table(name, {key: value for key, value in SCHEMA.items() if key != "version_by"})
+    cluster.insert(name, rows)
+    cluster.create_table(name, SCHEMA)
+    cluster.retrying("POST", f"/v1/tables/{name}/deletions", rows[1:]).ok()
+    file.write_text(json.dumps(rows))
+    (schema := tmp_path / "schema.json").write_text(json.dumps({**SCHEMA, "columns": SCHEMA["columns"][::-1]}))
+    for options in ([], ["--schema", schema]):
+        cluster.cli("load", name, file, "--replace", *options)
+        assert stored(cluster, name, 1) == rows[:1]

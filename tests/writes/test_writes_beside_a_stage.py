@@ -18,6 +18,8 @@ SCHEMA = {
     "primary_key": ["k"],
     "version_by": "version",
 }
+NUMBERS = [{"name": name, "type": "int64"} for name in ("_row", "_digest")]
+KEYLESS = {"columns": [*SCHEMA["columns"], *NUMBERS], "partition_by": "k", "primary_key": ["k", "_row", "_digest"]}
 
 
 class Table:
@@ -30,17 +32,22 @@ class Table:
         named = {name.replace("_", "-"): value for name, value in headers.items()}
         return self.cluster.request("POST", f"{self.path}/{path}", rows, headers=named, node=node)
 
-    def begin(self, query: str = "") -> str:
+    def erase(self, key: int, by: str) -> Any:
+        if by == "partition key":
+            return self.cluster.request("DELETE", f"{self.path}/rows?key={key}").ok()
+        return self.cluster.request("POST", f"{self.path}/deletions", [{"k": key}]).ok()
+
+    def begin(self, query: str = "", schema: Any = None) -> str:
         described = self.cluster.retrying("GET", self.path).headers
         headers = {name: described[name] for name in ("tallyhost-table-id", "tallyhost-table-version")}
-        return str(self.cluster.retrying("POST", f"{self.path}/stages{query}", headers=headers).ok()["stage"])
+        return str(self.cluster.retrying("POST", f"{self.path}/stages{query}", schema, headers=headers).ok()["stage"])
 
     def swap(self, stage: str) -> Response:
         return self.cluster.retrying("POST", f"{self.path}/stages/{stage}/swap")
 
-    def replace_with(self, keys: Any, query: str = "") -> Any:
+    def replace_with(self, keys: Any, query: str = "", version: int = 1) -> Any:
         stage = self.begin(query)
-        answer = self.send("rows", keys, tallyhost_table_id=stage).ok()
+        answer = self.send("rows", keys, version, tallyhost_table_id=stage).ok()
         self.swap(stage).ok()
         return answer
 
@@ -68,25 +75,20 @@ def test_a_staged_table_refuses_other_rows_and_spends_no_key(cluster: Cluster, r
 
 
 @pytest.mark.parametrize("by", ["primary key", "partition key"])
-def test_a_delete_voids_the_stage_unless_it_is_refused(cluster: Cluster, by: str) -> None:
+def test_a_delete_voids_a_stage_with_a_new_schema_unless_it_is_refused(cluster: Cluster, by: str) -> None:
     table = Table(cluster)
     table.send("rows", [1, 2]).ok()
-    stage = table.begin()
+    stage = table.begin(schema={**SCHEMA, "columns": SCHEMA["columns"][::-1]})
     assert table.send("deletions", ["no number"]).status == 400
     table.send("rows", [1, 2, 3], version=2, tallyhost_table_id=stage).ok()
-    deleted = (
-        table.send("deletions", [1]) if by == "primary key" else cluster.request("DELETE", f"{table.path}/rows?key=1")
-    )
-    assert deleted.ok() == {"deleted": 1}
+    assert table.erase(1, by) == {"deleted": 1}
     assert refusal(table.swap(stage)) == (409, "stage_gone")
     assert table.send("rows", [4]).ok()["inserted"] == 1
     assert table.keys() == [2, 4]
 
 
 def test_the_deletion_of_a_file_without_keys_voids_the_stage(cluster: Cluster, tmp_path: Path) -> None:
-    numbers = [{"name": name, "type": "int64"} for name in ("_row", "_digest")]
-    schema = {"columns": [*SCHEMA["columns"], *numbers], "partition_by": "k", "primary_key": ["k", "_row", "_digest"]}
-    table, file = Table(cluster, schema), tmp_path / "sales.csv"
+    table, file = Table(cluster, KEYLESS), tmp_path / "sales.csv"
     file.write_text("k,version\n1,1\n2,1\n")
     cluster.cli("load", table.name, file)
     stage = table.begin()
@@ -94,6 +96,25 @@ def test_the_deletion_of_a_file_without_keys_voids_the_stage(cluster: Cluster, t
     cluster.cli("table", "delete", table.name, f"--source={file}")
     assert refusal(table.swap(stage)) == (409, "stage_gone")
     assert table.keys() == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a stage numbers its rows anew")
+def test_a_replacement_without_a_key_outlasts_a_delete(cluster: Cluster) -> None:
+    table = Table(cluster, KEYLESS)
+    table.send("rows?source=sales", [1, 2]).ok()
+    stage = table.begin()
+    assert table.send("deletions?source=sales", [1, 2]).ok() == {"deleted": 2}
+    if refusal(table.swap(stage)) == (409, "stage_gone"):
+        pytest.fail("the delete has cancelled it")
+
+
+def test_the_delete_of_a_partition_key_bars_rows_without_a_key_from_a_stage(cluster: Cluster) -> None:
+    table = Table(cluster, KEYLESS)
+    stage = table.begin()
+    table.erase(1, "partition key")
+    table.send("rows?source=sales", [1, 2, 1], tallyhost_table_id=stage).ok()
+    table.swap(stage).ok()
+    assert table.keys() == [2]
 
 
 def test_a_read_of_rows_follows_swaps(cluster: Cluster) -> None:
@@ -208,18 +229,57 @@ def test_the_repeat_of_a_delete_leaves_a_stage_alone(cluster: Cluster) -> None:
 
     first, stage = delete(), table.begin()
     assert delete() == first
-    table.swap(stage).ok()
-
-
-@pytest.mark.xfail(strict=True, reason="a stage cannot keep out the deleted rows that its load has yet to send")
-def test_a_replacement_outlasts_a_delete(cluster: Cluster) -> None:
-    table = Table(cluster)
-    table.send("rows", [1, 2]).ok()
-    stage = table.begin()
-    table.send("deletions", [1]).ok()
     table.send("rows", [1, 2], version=2, tallyhost_table_id=stage).ok()
     table.swap(stage).ok()
-    assert table.keys() == [2]
+    assert table.keys() == [1, 2]
+
+
+@pytest.mark.parametrize("by", ["primary key", "partition key"])
+@pytest.mark.parametrize("has_versions", [False, True])
+@pytest.mark.parametrize("rule", ["reject", "replace", "update"])
+def test_a_replacement_outlasts_a_delete(cluster: Cluster, by: str, has_versions: bool, rule: str) -> None:
+    """Rows 1 and 2 are in both tables, and 3 and 4 only in the new one. The odd ones come before their deletes."""
+    table = Table(cluster, {key: value for key, value in SCHEMA.items() if has_versions or key != "version_by"})
+    table.send("rows", [1, 2, 5]).ok()
+    stage = table.begin()
+    table.send("rows", [1, 3], version=2, tallyhost_table_id=stage).ok()
+    assert [table.erase(key, by)["deleted"] for key in (1, 2, 3, 4)] == [1, 1, 0, 0]
+    assert table.keys() == [5]
+    filled = table.send(f"rows?on_conflict={rule}", range(1, 7), version=3, tallyhost_table_id=stage).ok()
+    assert (filled["inserted"], filled["stale"]) == (2, 4)
+    table.swap(stage).ok()
+    assert table.keys() == [5, 6]
+    assert table.send("rows", [1, 2], version=4).ok()["inserted"] == 2
+    assert table.replace_with([1, 2, 3, 4], version=5)["inserted"] == 4
+
+
+def test_a_delete_with_a_version_spares_the_newer_rows_of_a_stage(cluster: Cluster) -> None:
+    table = Table(cluster)
+    table.send("rows", [1, 2, 3, 4]).ok()
+    stage = table.begin()
+    table.send("rows", [1], version=2, tallyhost_table_id=stage).ok()
+    table.send("rows", [2], version=3, tallyhost_table_id=stage).ok()
+    assert table.send("deletions", [1, 2, 3, 4], version=2).ok() == {"deleted": 4}
+    table.send("rows", [3], version=2, tallyhost_table_id=stage).ok()
+    table.send("rows", [4], version=3, tallyhost_table_id=stage).ok()
+    table.swap(stage).ok()
+    assert table.keys() == [2, 4]
+
+
+def test_a_delete_that_a_stage_finds_stored_in_part_takes_all_its_rows_from_it(cluster: Cluster) -> None:
+    table = Table(cluster, {key: value for key, value in SCHEMA.items() if key != "version_by"})
+    table.send("rows", range(60)).ok()
+
+    def piece(keys: Any, turn: int, key: str) -> Response:
+        return table.send(f"deletions?turn={turn}", keys, tallyhost_losses="0", idempotency_key=key)
+
+    piece([0], 20, "rival").ok()
+    assert refusal(piece(range(1, 60), 10, "cut")) == (409, "overtaken")
+    stage = table.begin()
+    assert piece(range(1, 60), 30, "cut").ok() == {"deleted": 59}
+    table.send("rows", range(61), tallyhost_table_id=stage).ok()
+    table.swap(stage).ok()
+    assert table.keys() == [0, 60]
 
 
 def test_writes_that_race_a_replacement_are_refused_or_kept(cluster: Cluster) -> None:
@@ -275,9 +335,9 @@ def test_a_node_that_missed_a_whole_replacement_writes_to_the_new_table(start_cl
 
     cluster.pause(late)
     stage = table.begin()
-    table.send("rows", [1], version=5, tallyhost_table_id=stage).ok()
+    table.send("rows", [1, 2, 9], version=5, tallyhost_table_id=stage).ok()
     with cluster.queued(late, "POST", f"{table.path}/deletions", [{"k": 1}], {"Idempotency-Key": "again"}) as deleted:
         cluster.resume(late)
         assert deleted().ok() == {"deleted": 1}
-    assert refusal(table.swap(stage)) == (409, "stage_gone")
+    table.swap(stage).ok()
     assert table.keys() == [2, 9]

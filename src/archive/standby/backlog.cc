@@ -19,7 +19,7 @@ bool begins_job(const Catalog& before, const Catalog& after) {
     const auto& [name, job] = named;
     const auto known = before.table_jobs.find(name);
     const bool is_new = known == before.table_jobs.end() || encode(known->second) != encode(job);
-    return is_new && (job.drop || before.tables.contains(name));
+    return is_new && (job.drop || *job.salvages || before.tables.contains(name));
   });
 }
 

@@ -72,7 +72,7 @@ class RemoteTable {
   Result<> reopen(Client& client) const;
   // It needs only the right to write.
   Result<bool> has_rows(Client& client) const;
-  // Likewise. It stops counting once it has enough.
+  // Likewise for a mirror, and otherwise the right to read. It stops counting once it has enough.
   Result<std::uint64_t> count_rows(Client& client, std::uint64_t enough) const;
   // For a mirror: whether a client has deleted a row of it since level 4 began. Without a key, also since its copy.
   Result<bool> has_erased_rows(Client& client) const;

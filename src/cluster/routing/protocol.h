@@ -285,6 +285,12 @@ struct AskTime {
   static constexpr MessageKind kKind{232, Lane::bulk};
 };
 
+// To a partition's followers, from level 4 on. See DeletionRoom.
+struct AskSpareBytes {
+  static constexpr MessageKind kKind{233, Lane::calls};
+  using Reply = std::uint64_t;  // Of the disk, beyond its reserve.
+};
+
 // ---- Reports
 
 // How one replica is.

@@ -58,6 +58,8 @@ ApplyChanges empty_share(const Catalog& catalog, const TableInfo& table, const S
   share.erased.set(catalog.level, erased_rows_of(table, sender));
   share.unconfirmed_version.set(catalog.level, table.version);
   share.cut_step.set(catalog.level, *request.cut_step);
+  const auto is_this = [&](const auto& named) { return named.second.table.id == table.id; };
+  share.is_staged.set(catalog.level, std::ranges::any_of(*catalog.staged, is_this));
   return share;
 }
 

@@ -35,6 +35,10 @@ Result<SourcePlace> parse_record(const std::string& text) {
   return fail(Code::bad_request, "bad_option", "the option {} is only for `tallyhost load`", kRecordOption);
 }
 
+// Each replica takes about 50 bytes a row to plan a write, however short the rows are, and must do so again at every
+// start. This node does not know their memory. A piece of `load` has fewer rows.
+constexpr std::uint32_t kMostRowsOfAShare = 4'500'000;
+
 std::unexpected<Error> too_large(const char* reason, std::string_view what, std::uint64_t limit_bytes) {
   return fail(Code::too_large, reason, "{} take more than {} bytes when stored; send fewer at a time", what,
               limit_bytes);
@@ -197,6 +201,26 @@ void Write::note_record(const SourceRecord& record) {
   if (request_.kind == WriteKind::insert && options_.place) passed_through_ = record.position;
 }
 
+void Write::go_by(const Catalog& catalog, bool is_confirmed) {
+  is_confirmed_ = is_confirmed;
+  catalog_version_ = catalog.version;
+  level_ = catalog.level;
+  const StagedTable* stage = catalog.stage_of(request_.table);
+  stage_ = stage != nullptr ? std::optional(stage->table) : std::nullopt;
+}
+
+// A stage numbers rows without a key anew, has records of its own for its sources, and may have another schema.
+bool Write::erases_from_stage() const {
+  if (request_.kind == WriteKind::insert || level_ < kPinningLevel || !stage_ || stage_->id == table_->id) return false;
+  const Schema& schema = stage_->schema;
+  if (schema != table_->schema || record()) return false;
+  const std::optional<NumberingColumns> numbers = numbering_columns(schema);
+  if (!numbers) return true;
+  const std::size_t key = position_of(schema, schema.partition_by);
+  return request_.kind == WriteKind::delete_key && stage_->mirror->empty() && key != numbers->row &&
+         key != numbers->digest;
+}
+
 void Write::start_over() {
   trusted_ = old_claim_seen_ = false;
   options_.old_columns = 0;
@@ -234,11 +258,13 @@ PartitionCommand Write::complete(Command command) const {
   }
   if constexpr (std::is_same_v<Command, DeleteRows>) {
     command.catalog_version.set(level_, catalog_version_);
+    if (erases_from_stage()) command.stage.set(level_, stage_->id);
     if (!table_->mirror->empty())
       (numbering_columns(table_->schema) ? command.marks_table : command.of_mirror).set(level_, true);
   } else {
     command.catalog_version = catalog_version_;
     command.counts_ties.set(level_, true);
+    command.is_staged.set(level_, stage_ && stage_->id == table_->id);
     // Release 0.8.0 goes by it, and may have the table until the upgrade is finished.
     command.has_no_source.set(level_, level_ < kStagingLevel);
   }
@@ -310,6 +336,9 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     total_bytes += size_bytes() - bytes_before;
     if (size_bytes() > limits.body_bytes) {
       fits = too_large("partition_bytes", "the rows for one partition", limits.body_bytes);
+    } else if (batch.rows() > kMostRowsOfAShare) {
+      fits = fail(Code::too_large, "partition_bytes", "over {} rows are for one partition; send fewer at a time",
+                  kMostRowsOfAShare);
     } else if (total_bytes > most_bytes) {
       fits = too_large("stored_bytes", "the rows", most_bytes);
     }

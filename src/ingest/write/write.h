@@ -75,11 +75,9 @@ class Write {
   }
   // Names the catalog in which the table was found open, and whether that has been current since the request came. See
   // RaiseTableFloor and WriteRows::unconfirmed_version.
-  void go_by(const Catalog& catalog, bool is_confirmed = false) {
-    is_confirmed_ = is_confirmed;
-    catalog_version_ = catalog.version;
-    level_ = catalog.level;
-  }
+  void go_by(const Catalog& catalog, bool is_confirmed = false);
+  // Whether the delete that has been split acts on the table's stage too. Otherwise that must be abandoned first.
+  bool erases_from_stage() const;
   // Names a dropped table that had this name. Releases before 0.3.0 kept a key only under its table's id.
   void note_former_table(TableId table) { former_table_ = table; }
   // A keyed write commits these first, in partitions that do not depend on its rows. So another request with the same
@@ -165,6 +163,7 @@ class Write {
   bool is_confirmed_ = false;
   std::uint32_t partitions_ = 0;
   std::uint64_t catalog_version_ = 0;
+  std::optional<TableInfo> stage_;  // Of the table with the request's name.
   Level level_ = kFirstLevel;
   std::uint64_t passed_through_ = 0;  // A position.
   std::uint32_t passed_rows_ = 0;

@@ -61,6 +61,9 @@ struct Heritage {
   std::uint64_t era = 0;
   std::vector<KeyPart> key;
   ColumnId last_id;  // No new column gets an id up to this.
+  // The version of the table that last chose a version_by, which is hashed too. Until then a deleted row could come
+  // back below its deleted version.
+  std::uint64_t versioned_since = 0;
   bool operator==(const Heritage&) const = default;
 };
 

@@ -355,6 +355,19 @@ bool Table::install(const Merge& merge) {
   return true;
 }
 
+Table Table::bequeath(std::shared_ptr<const Shape> heir) {
+  seal();
+  std::vector<Segment> segments;
+  for (const Segment& segment : version().layout->segments) {
+    const Block& block = *segment.block;
+    const std::shared_ptr<const Bytes> image = block.image();
+    segments.push_back({image ? std::make_shared<const Block>(home_, heir, BlockImage{block.summary(), *image})
+                              : std::make_shared<const Block>(home_, heir, block.summary(), block.file_name()),
+                        segment.dead});
+  }
+  return {home_, std::move(heir), std::move(segments)};
+}
+
 void Table::retire() {
   if (unused_) return;
   for (const Segment& segment : state_->version.layout->segments) segment.block->retire(false);

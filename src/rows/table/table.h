@@ -59,6 +59,8 @@ class Table {
   void seal();
   // Swaps the merged blocks for their sources, unless one of them has gone. Rows deleted meanwhile stay deleted.
   bool install(const Merge& merge);
+  // A table of another id with the same rows, in the same files. This one is to be retired.
+  Table bequeath(std::shared_ptr<const Shape> heir);
   // To call when the table is dropped or replaced.
   void retire();
 

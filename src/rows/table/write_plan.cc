@@ -6,6 +6,10 @@
 namespace th::rows {
 namespace {
 
+// The lists of such a write get their room at once. Pages that stay unused cost nothing, but a list that doubles is
+// there twice.
+constexpr std::uint32_t kManyRows = 1U << 20U;
+
 // A row of the write, and the stored row with its primary key.
 struct Rival {
   Place stored;
@@ -35,6 +39,7 @@ class Planner {
 
   Result<WritePlan> run() && {
     TH_TRY(rows_.for_each_slice(std::bind_front(&Planner::find_rivals, this)));
+    if (rows_.rows() > kManyRows) plan_.replaced.reserve(rivals_.size());
     TH_TRY(compare_rivals());
     auto next = rivals_.begin();
     for (std::uint32_t index = 0; index < rows_.rows(); ++index)
@@ -50,6 +55,7 @@ class Planner {
 
   Result<> find_rivals(const RowBatch& slice, std::uint32_t first) {
     const bool whole = slice.rows() == rows_.rows();
+    if (first == 0 && rows_.rows() > kManyRows) rivals_.reserve(rows_.rows());
     if (!whole) TH_PROBE("rows_write_in_slices");
     const std::vector<Match> matches =
         TH_TRY(find_rows(version_, locators_, slice, whole ? Comparing::values : Comparing::keys));

@@ -12,7 +12,7 @@ struct WritePlan {
   std::vector<Place> replaced;
 };
 
-// Beside one slice of the rows it holds at most 24 bytes a row, however wide they are. For the thread that appends to
+// Beside one slice of the rows it holds about 50 bytes a row, however wide they are. For the thread that appends to
 // the table. The last two are as in Table::write().
 Result<WritePlan> plan_write(const TableVersion& version, Locators& locators, const EncodedRows& rows,
                              OnConflict on_conflict, std::int64_t today_us, const RowSet& outdated);
