@@ -37,11 +37,16 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 ## Open
 
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
+- [A harmless late change stops the follower of a compacted, transactional topic](commit-marker-passes-for-compaction.md)
+- [Each migration makes a follower's copy start over](each-migration-cancels-a-copy.md)
+- [An empty column's drop, or two moves out of a default partition, stop a follower](empty-column-or-two-moves-stop-a-follower.md)
 - [Kafka 4 refuses the follower's SCRAM login](kafka-4-refuses-scram.md)
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A gateway was ready before it had its groups back](ready-before-its-groups.md)
+- [After a rescue, a file with a rejected row cannot be adopted](rejected-row-blocks-an-adoption.md)
 - [A rolling restart of busy hosts misses calls](rolling-restart-misses-calls.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
+- [A topic that begins with a short tombstone stops its first start](short-tombstone-stops-a-first-start.md)
 - [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
@@ -246,6 +251,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Debezium's times without a zone were stored as UTC, in spite of `--timezone`](debezium-times-ignore-the-zone.md)
 - [After a `declare-lost` of several nodes, no row of any table expires while one partition has no leader](declaration-stops-expiry.md)
 - [Two declarations still add up to a rescue if one of the nodes runs on an empty folder](declarations-add-up-past-an-empty-folder.md)
+- [A deleted file of a Delta mirror came back](deleted-delta-file-comes-back.md)
 - [After a rescue, a deleted file with keys counts as having lost its record](deleted-file-stops-after-a-rescue.md)
 - [A column `deleted` was taken for Debezium's mark](deleted-is-taken-for-the-mark.md)
 - [`table delete --source` leaves rows that brought their numbers to 0.7.0](deleted-old-source-keeps-rows.md)
@@ -634,6 +640,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A file that an earlier release loaded doubles when it is read in a new way](new-reading-doubles-an-old-load.md)
 - [A topic that is read anew erases a row that was made again and then updated by a client](new-reading-erases-an-updated-row.md)
 - [A new schema that 0.9.0 began is swapped in after the finish, and drops live rows](new-schema-begun-before-the-finish-drops-live-rows.md)
+- [After a new schema, a loaded file was stored again under another name](new-schema-forgets-first-rows-of-files.md)
 - [A new schema gave a renamed column's former name to another, unasked](new-schema-reuses-a-name.md)
 - [A node took a new service while it had no room for live ones](new-service-takes-the-room-of-live-ones.md)
 - [After a rescue, a new table or a purge erases a forgotten table](new-table-erases-a-forgotten-one.md)
@@ -661,6 +668,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [An old copy of a disk opens the status to a revoked token](old-copy-shows-the-status-to-a-revoked-token.md)
 - [The repeat of a deletion by content that b4b186c took deleted rows that were loaded since](old-deletion-after-a-new-column.md)
 - [A replica on an old disk asks only the members that the disk remembers](old-disk-asks-too-few.md)
+- [An export of 0.9.0, or links to an export, undid later writes](old-export-undoes-changes.md)
 - [A Debezium command of 0.7.0 silently lost the versions of its deletes](old-feed-drops-the-versions-of-deletes.md)
 - [An old file was sent again over newer ones](old-file-sent-again.md)
 - [After the finish, one start of 0.7.0's follower dropped the slot](old-follower-drops-the-slot.md)

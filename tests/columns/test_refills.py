@@ -139,6 +139,34 @@ def test_a_pipe_in_another_order_is_still_refused(cluster: Cluster, tmp_path: Pa
     assert keys(cluster, table) == ([2, 3] if first_is_erased else [1, 2, 3])
 
 
+def test_a_loaded_file_is_still_known_in_another_format(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster, prices(keyed=False))
+    cluster.cli("load", table, write(tmp_path / "till.csv", TILL))
+    export_and_refill(cluster, table, tmp_path / "rows", prices("decimal(7,3)", keyed=False))
+    assert "begins like" in refusal(cluster, table, write(tmp_path / "till.json", '{"k": 1, "price": 1.5}\n'))
+    cluster.cli("load", table, write(tmp_path / "till.csv", TILL + "4,4.50\n"))
+    assert keys(cluster, table) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("way", ["links", "release 0.9.0"])
+def test_an_outdated_export_is_known_in_other_forms(cluster: Cluster, tmp_path: Path, way: str) -> None:
+    table = create(cluster, prices())
+    post(cluster, table, TILL).ok()
+    cluster.cli("export", table, rows := tmp_path / "rows")
+    (manifest,) = (file for file in rows.iterdir() if b'"table_id"' in file.read_bytes())
+    if way == "links":
+        (rows := tmp_path / "links").mkdir()
+        for file in set(manifest.parent.iterdir()) - {manifest}:
+            (rows / file.name).symlink_to(file)
+    else:
+        fields = json.loads(manifest.read_text())
+        del fields["table_id"]
+        manifest.write_text(json.dumps(fields))
+    post(cluster, table, "k,price\n4,4.50\n").ok()
+    assert "--undo-changes" in refusal(cluster, table, rows, "--replace")
+    assert keys(cluster, table) == [1, 2, 3, 4]
+
+
 def test_no_file_is_sent_again_for_the_lost_column_of_its_folder(cluster: Cluster, tmp_path: Path) -> None:
     table = create(cluster, {**prices(), "columns": [*prices()["columns"], {"name": "day", "type": "int64"}]})
     (tmp_path / "in" / "day=3").mkdir(parents=True)

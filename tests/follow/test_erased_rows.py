@@ -1,5 +1,6 @@
 """A copy that starts by itself brings back no row that a client has deleted from a mirror."""
 
+import shutil
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -234,3 +235,40 @@ def test_a_change_that_no_log_has_lets_its_row_in(cluster: Cluster, server: Post
         alter table $ attach partition $_new for values from (5) to (50)""")
     with pair.follow() as follower:
         assert not catches_up(cluster, pair.name, follower) or ids(cluster, pair.name) == [1, 6]
+
+
+@pytest.mark.parametrize("has_key", [True, False])
+def test_a_deleted_file_of_a_delta_table_stays_out(cluster: Cluster, tmp_path: Path, has_key: bool) -> None:
+    def append(key: int) -> None:
+        more = {"id": [key]} if has_key else {"item": ["tea"]}
+        write_deltalake(tmp_path, pa.table({"k": [key], **more}), mode="append")
+
+    table = create_with(cluster) if has_key else create(cluster, schema())
+    append(1)
+    (file,) = tmp_path.glob("*.parquet")
+    cluster.cli("load", table, tmp_path)
+    shutil.copy(file, copy := tmp_path.parent / f"{table}.parquet")
+    cluster.cli("table", "delete", table, "--source", file, *(["--rows", copy] if has_key else []))
+    append(2)
+    cluster.cli("load", table, tmp_path)
+    append(3)
+    DeltaTable(tmp_path).delete("k = 3")
+    done = cluster.cli("load", table, tmp_path, check=False)
+    assert done.returncode == 0 if has_key else "--copy-again" in done.stderr
+    assert ids(cluster, table) == [2]
+    cluster.cli("load", table, tmp_path, "--copy-again")
+    assert ids(cluster, table) == [1, 2]
+
+
+def test_a_cleaned_log_leaves_out_the_row_of_an_untouched_file(cluster: Cluster, tmp_path: Path) -> None:
+    table = create_with(cluster)
+    for keys in [1, 2], [3]:
+        write_deltalake(tmp_path, pa.table({"k": keys, "id": keys}), mode="append")
+    cluster.cli("load", table, tmp_path)
+    erase(cluster, table, 2)
+    DeltaTable(tmp_path).delete("k = 3")
+    DeltaTable(tmp_path).create_checkpoint()
+    for version in 0, 1:
+        (tmp_path / "_delta_log" / f"{version:020}.json").unlink()
+    cluster.cli("load", table, tmp_path)
+    assert ids(cluster, table) == [1]

@@ -129,7 +129,8 @@ def test_slow_answers_do_not_make_a_copy_send_its_rows_one_by_one(cluster: Clust
         follower.until(lambda: count(pair) == 1000)
 
 
-def test_a_copy_makes_way_for_the_next_step_of_a_migration(cluster: Cluster, server: Postgres) -> None:
+def migrate_during_a_copy(cluster: Cluster, server: Postgres) -> str:
+    """Gives what the follower has said."""
     pair, is_copying, has_migrated = followed(cluster, server), threading.Event(), threading.Event()
     pair.run("insert into $ select n, n, 1 from generate_series(21, 250000) n; vacuum full $")
 
@@ -144,7 +145,16 @@ def test_a_copy_makes_way_for_the_next_step_of_a_migration(cluster: Cluster, ser
         pair.run("alter table $ add more int; delete from $ where id > 30")
         has_migrated.set()
         pair.check_copied(follower)
-        assert "has made way" in follower.said()
+        return follower.said()
+
+
+def test_a_copy_makes_way_for_the_next_step_of_a_migration(cluster: Cluster, server: Postgres) -> None:
+    assert "has made way" in migrate_during_a_copy(cluster, server)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its snapshot does not outlast its lock")
+def test_a_copy_goes_on_after_a_migration(cluster: Cluster, server: Postgres) -> None:
+    assert migrate_during_a_copy(cluster, server).count("Copying") == 1
 
 
 def test_a_backup_from_within_a_copy_has_the_old_rows(

@@ -8,7 +8,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import duckdb
+import pyarrow as pa
 import pytest
+from deltalake import DeltaTable, write_deltalake
+from exports import table_rows
 from harness import Cluster
 from small_tables import create_with, refusal, values
 from test_delta_logs import add, checkpoint, commit, put
@@ -154,6 +157,21 @@ def test_a_checkpoint_is_found_by_name(
     upload(bucket, tmp_path)
     cluster.cli("load", table, "s3://lake/pay")
     assert values(cluster, table) == ["FR", "DE"]
+
+
+def test_the_loaded_version_is_found_behind_a_later_checkpoint(
+    cluster: Cluster, bucket: Bucket, tmp_path: Path
+) -> None:
+    table = create_with(cluster, v="string")
+    write_deltalake(tmp_path, pa.table({"k": [1, 1, 2], "id": [1, 2, 3], "v": ["FR", "DE", "IT"]}))
+    upload(bucket, tmp_path)
+    cluster.cli("load", table, "s3://lake/pay")
+    erase(cluster, table, 2)
+    DeltaTable(tmp_path).delete("id = 1")
+    DeltaTable(tmp_path).create_checkpoint()
+    upload(bucket, tmp_path)
+    cluster.cli("load", table, "s3://lake/pay")
+    assert table_rows(cluster, table) == [(1, 2, "DE")]
 
 
 def test_a_log_that_may_not_be_read_passes_for_no_plain_folder(

@@ -36,7 +36,7 @@ bool Replays::may_have_forgotten(LoggedEvent event) const {
 // enough.
 bool Replays::Latest::surely_follows(LoggedEvent event) const {
   const bool shares_commit = transaction != 0 && transaction == event.transaction && commit_ms == event.commit_ms;
-  return was_new || (lsn > event.lsn && (commit_ms > event.commit_ms || shares_commit));
+  return (was_new && lsn != event.lsn) || (lsn > event.lsn && (commit_ms > event.commit_ms || shares_commit));
 }
 
 const Replays::Latest* Replays::find(std::uint64_t row) const {

@@ -36,6 +36,11 @@ TEST(Replays, OnlyAnEventThatWasSeenIsARepeat) {
   EXPECT_FALSE(passes_over(replays, 1, {10, 101}));  // Of a restored database.
 }
 
+TEST(Replays, EventsWithOnePlaceAreAllApplied) {
+  Replays replays;
+  for (const std::uint64_t hash : {100, 200, 100}) EXPECT_FALSE(passes_over(replays, 1, {0, hash}));
+}
+
 // The places in the log have any order, the memory is short, and the follower restarts beside compaction.
 TEST(Replays, EachRowEndsWithItsLastEvent) {
   struct Message {

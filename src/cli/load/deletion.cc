@@ -60,9 +60,11 @@ Result<std::uint64_t> delete_as_body(Client& client, const RemoteTable& table, c
       table.losses() != 0 ? ". If a rescue has lost the file's record, `tallyhost source adopt` makes it again" : "");
 }
 
+// The mirror of a Delta table would take a file without a record for a new one. Its next copy drops the record.
 Result<> forget(Client& client, const RemoteTable& table, const SourceRecords& sources) {
   std::vector<SourceChange> changes;
-  for (const SourceRecord& source : sources) changes.push_back({.expected = source});
+  for (const SourceRecord& source : sources)
+    if (!table.mirror().ends_with('/') || source.rows == 0) changes.push_back({.expected = source});
   // Another command has finished the same deletion, and a new source has the name.
   const Result<> changed = table.change_sources(client, changes);
   return !changed && changed.error().reason == kSourceChanged ? Result<>() : changed;

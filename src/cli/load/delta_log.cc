@@ -218,7 +218,18 @@ Result<std::vector<std::string>> seek_checkpoint(const std::string& folder, std:
   return names;
 }
 
-Result<std::vector<std::string>> names_in_log(const std::string& folder) {
+// The commits up to this version, back to a checkpoint in one file or to the first that is left.
+Result<std::vector<std::string>> seek_backwards(const std::string& folder, std::uint64_t version) {
+  for (std::vector<std::string> names;; --version) {
+    const std::string checkpoint = fmt::format("{:020}.checkpoint.parquet", version);
+    const bool has_checkpoint = TH_TRY(is_there(fmt::format("{}/{}", folder, checkpoint)));
+    if (!has_checkpoint && !TH_TRY(is_there(folder + "/" + commit_name(version)))) return names;
+    names.push_back(has_checkpoint ? checkpoint : commit_name(version));
+    if (has_checkpoint || version == 0) return names;
+  }
+}
+
+Result<std::vector<std::string>> names_in_log(const std::string& folder, std::uint64_t most_version) {
   const auto listed = list_folder(folder);
   if (listed || listed.error().reason != kS3Forbids) return TH_TRY(listed).value_or(std::vector<std::string>());
   json last;
@@ -227,6 +238,7 @@ Result<std::vector<std::string>> names_in_log(const std::string& folder) {
   std::vector<std::string> names;
   std::uint64_t next = 0;
   if (const json version = member(last, "/version"); version.is_number_unsigned()) {
+    if (version.get<std::uint64_t>() > most_version) return seek_backwards(folder, most_version);
     names = TH_TRY(seek_checkpoint(folder, version.get<std::uint64_t>(), last));
     next = version.get<std::uint64_t>() + 1;
   }
@@ -239,7 +251,7 @@ Result<std::vector<std::string>> names_in_log(const std::string& folder) {
 
 Result<DeltaSnapshot> DeltaSnapshot::read(const std::string& root, std::uint64_t most_version) {
   const std::string folder = root + "/_delta_log";
-  const Listing listing(TH_TRY(names_in_log(folder)), most_version);
+  const Listing listing(TH_TRY(names_in_log(folder, most_version)), most_version);
   if (listing.versions.empty()) return fail(Code::bad_request, "lake_table", "the Delta table {} has no commit", root);
   Replay replay;
   std::uint64_t next = listing.first_version;

@@ -74,8 +74,10 @@ Result<DeltaFiles> read_commits(const DeltaSnapshot& snapshot, const DeltaPositi
 Result<DeltaFiles> read_records(Client& client, const RemoteTable& table, const DeltaSnapshot& snapshot,
                                 DeltaFacts& facts) {
   std::map<std::string, bool> is_finished;
+  bool has_deleted_one = false;
   for (const SourceRecord& record : TH_TRY(table.all_sources(client))) {
-    if (!record.feed && record.rows > 0) is_finished[record.name] = record.position == record.rows && !record.deleting;
+    if (!record.feed && record.rows > 0) is_finished[record.name] = record.position == record.rows;
+    has_deleted_one = has_deleted_one || (record.rows > 0 && record.deleting);
   }
   DeltaFiles unsent;
   for (const auto& [name, partition] : snapshot.files) {
@@ -83,7 +85,7 @@ Result<DeltaFiles> read_records(Client& client, const RemoteTable& table, const 
     const auto loaded = source ? is_finished.extract(*source) : decltype(is_finished)::node_type();
     if (!loaded || !loaded.mapped()) unsent[name] = partition;
   }
-  facts.loaded_are_live = is_finished.empty();
+  facts.loaded_are_live = is_finished.empty() && !has_deleted_one;
   return unsent;
 }
 
@@ -154,7 +156,11 @@ Result<DeltaUpdate> DeltaUpdate::plan(Client& client, const RemoteTable& table, 
   DeltaUpdate update;
   update.root_ = root;
   update.step_ = *step;
-  if (facts.held && update.is_copy()) update.replaced_version_ = facts.held->version;
+  if (facts.held && update.is_copy()) {
+    update.replaced_version_ = facts.held->version;
+    for (const auto& [name, partition] : snapshot.files)
+      if (!facts.only_appended && !files.contains(name)) update.loaded_paths_.insert(fmt::format("{}/{}", root, name));
+  }
   if (*step == DeltaStep::copy && facts.lacks_commits)
     update.least_rows_ = TH_TRY(table.count_rows(client, UINT64_MAX));
   update.position_ = {snapshot.table_id, snapshot.version, TH_TRY(hash_of_commit(root, snapshot.version))};
@@ -179,8 +185,9 @@ Result<Totals> DeltaUpdate::apply(Client& client, RemoteTable table, const SeeFi
   if (TH_TRY(table.count_rows(client, least_rows_)) < least_rows_)
     return explain(root_, false, may_have_been_restored().error());
   if (replaced_version_) {
-    std::erase_if(files,
-                  [&](const NamedFile& one) { return !totals.files_with_unstored_rows.contains(one.file.path()); });
+    std::erase_if(files, [&](const NamedFile& one) {
+      return !totals.files_with_unstored_rows.contains(one.file.path()) || loaded_paths_.contains(one.file.path());
+    });
     TH_TRY(check_left_out_rows(client, table, loading_.reading, *replaced_version_, files));
   }
   DeltaPosition whole = position_;

@@ -31,7 +31,8 @@ class DeltaUpdate {
   Loading loading_;
   std::vector<std::string> paths_;                 // To send.
   std::optional<std::uint64_t> replaced_version_;  // By a copy that nobody has asked for.
-  std::uint64_t least_rows_ = 0;                   // A copy with fewer may erase what only the mirror has.
+  std::set<std::string> loaded_paths_;  // Its files that the table has had, even if the log no longer says so.
+  std::uint64_t least_rows_ = 0;        // A copy with fewer may erase what only the mirror has.
   DeltaStep step_ = DeltaStep::copy;
   std::optional<SourceRecord> record_;  // Of the position before. A stage has none.
   DeltaPosition position_;              // While the files are sent.

@@ -2,6 +2,7 @@
 
 #include <absl/time/clock.h>
 
+#include <filesystem>
 #include <future>
 #include <thread>
 
@@ -125,18 +126,19 @@ SourceRecord under_schema(SourceRecord record, const Schema& before, const Schem
   return record;
 }
 
-struct Pipe {
+struct Unhashed {
   SourceRecord* record = nullptr;
-  std::uint64_t first_position = UINT64_MAX;  // Of its rows in the export.
+  std::uint64_t first_position = 0;  // That counts, among its rows in the export.
 };
 
-// A pipe is never read again, so only the export can give a new hash: that of the first of its rows that is left. They
-// are by their ids.
-Result<> rehash_first_rows(const Schema& schema, const std::string& folder, std::map<std::uint64_t, Pipe>& pipes) {
+// A pipe is never read again, and a file may come under another name first. So the export gives the new hash of a
+// source's first row, or for a pipe of the first that is left. They are by their ids.
+Result<> rehash_first_rows(const Schema& schema, const std::string& folder,
+                           std::map<std::uint64_t, Unhashed>& sources) {
   const auto numbering = numbering_columns(schema);
-  if (!numbering || pipes.empty()) return {};
+  if (!numbering || sources.empty()) return {};
   RowHasher hasher(schema, kMaxColumns);
-  std::vector<Value> piped;
+  std::vector<Value> unnumbered;
   const auto [selection, files] = TH_TRY(read_manifest(folder));
   for (const auto& entry : files) {
     const Result<CheckedFile> file = check_exported(schema, folder + entry.first);
@@ -147,14 +149,14 @@ Result<> rehash_first_rows(const Schema& schema, const std::string& folder, std:
       const auto* const number = std::get_if<std::int64_t>(&row.values[numbering->row]);
       if (digest == nullptr || number == nullptr) return;
       const auto position = static_cast<std::uint64_t>(*number);
-      const auto pipe = pipes.find(source_id_of(*digest, position));
-      if (pipe == pipes.end() || position > pipe->second.first_position) return;
-      pipe->second.first_position = position;
-      piped.assign(row.as_read.begin(), row.as_read.end());
-      piped[numbering->row] = piped[numbering->digest] = Value();
-      row.as_read = piped;
+      const auto source = sources.find(source_id_of(*digest, position));
+      if (source == sources.end() || position > source->second.first_position) return;
+      source->second.first_position = position;
+      unnumbered.assign(row.as_read.begin(), row.as_read.end());
+      unnumbered[numbering->row] = unnumbered[numbering->digest] = Value();
+      row.as_read = unnumbered;
       row.numbered = true;
-      pipe->second.record->first_row = hasher.hash_alone(row);
+      source->second.record->first_row = hasher.hash_alone(row);
     }));
   }
   return {};
@@ -165,13 +167,18 @@ Result<> rehash_first_rows(const Schema& schema, const std::string& folder, std:
 Result<std::optional<Refill>> Refill::find(Client& client, const RemoteTable& table,
                                            std::span<const std::string> paths) {
   std::set<std::string> folders;
-  for (const std::string& path : paths)
-    if (exports::is_exported(path)) folders.insert(path.substr(0, path.rfind('/') + 1));
+  for (const std::string& given : paths) {
+    std::error_code ignored;
+    const bool is_link = !is_s3(given) && std::filesystem::is_symlink(given, ignored);
+    for (const std::string& path : {given, is_link ? std::filesystem::canonical(given, ignored).string() : ""})
+      if (exports::is_exported(path)) folders.insert(path.substr(0, path.rfind('/') + 1));
+  }
   Refill refill;
   for (const std::string& folder : folders) {
     if (!TH_TRY(is_there(folder + exports::kManifest))) continue;
     const auto [selection, files] = TH_TRY(read_manifest(folder));
-    if (selection.table != table.name() || selection.first_generation != table.first_generation()) continue;
+    const bool is_of_another = selection.first_generation && selection.first_generation != table.first_generation();
+    if (selection.table != table.name() || is_of_another) continue;
     if (refill.exports_.empty()) refill.table_ = TH_TRY(RemoteTable::open(client, table.name()));
     const Schema& schema = refill.table_.schema();
     const Result<Condition> condition = selection.condition(schema);
@@ -210,13 +217,13 @@ Result<> Refill::carry_records(Client& client, const RemoteTable& stage) const {
     if (!loaded.contains(record.name) && record.name != kAdoptionMark)
       changes.push_back({.wanted = under_schema(std::move(record), table_.schema(), stage.schema())});
   }
-  std::map<std::uint64_t, Pipe> pipes;
+  std::map<std::uint64_t, Unhashed> unhashed;
   for (SourceChange& change : changes) {
     SourceRecord& record = change.wanted.value();
-    if (record.numbers_rows() && record.has_only_bytes() && record.name.starts_with(kPipePrefix))
-      pipes[record.ticket.id] = {&record};
+    if (record.numbers_rows() && record.has_only_bytes() && !record.copy_of)
+      unhashed[record.ticket.id] = {&record, record.name.starts_with(kPipePrefix) ? UINT64_MAX : 1};
   }
-  for (const Export& one : exports_) TH_TRY(rehash_first_rows(stage.schema(), one.folder, pipes));
+  for (const Export& one : exports_) TH_TRY(rehash_first_rows(stage.schema(), one.folder, unhashed));
   return stage.change_sources(client, changes);
 }
 
