@@ -36,6 +36,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 ## Open
 
+- [Only a purge shortens an archive](archive-has-no-retention.md)
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
 - [A harmless late change stops the follower of a compacted, transactional topic](commit-marker-passes-for-compaction.md)
 - [Each migration makes a follower's copy start over](each-migration-cancels-a-copy.md)
@@ -44,11 +45,11 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [With one node full and another down, some answered keys are not replayed](keys-wait-beside-a-full-and-a-dead-node.md)
 - [A gateway was ready before it had its groups back](ready-before-its-groups.md)
 - [After a rescue, a file with a rejected row cannot be adopted](rejected-row-blocks-an-adoption.md)
+- [A restore reads an archive's logs up to twelve times](restore-reads-the-logs-often.md)
 - [A rolling restart of busy hosts misses calls](rolling-restart-misses-calls.md)
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A topic that begins with a short tombstone stops its first start](short-tombstone-stops-a-first-start.md)
 - [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
-- [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 
 ## Fixed in part
@@ -595,7 +596,9 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [The menu's file kept erased keys](menu-keeps-erased-keys.md)
 - [After `version_by` is taken off and put back, an old deleted version drops a live row](old-deleted-version-drops-a-live-row.md)
+- [A standby stayed behind a segment that its link never carried whole](segment-never-outlasts-the-link.md)
 - [One body of short rows takes all its replicas past `memory`](short-rows-outgrow-memory.md)
+- [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
 - [A node that has missed a swap refuses the next replacement for good](stale-node-refuses-a-stage.md)
 - [Any token sees sizes and loads in the metrics](metrics-show-sizes-to-any-token.md)
 - [The token for Prometheus gave the admin's first token](metrics-token-gives-the-admins.md)
@@ -1046,6 +1049,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Hosts that are all starved pass their leaders around, and a host that was away gets them back late](starved-hosts-pass-leaders-around.md)
 - [One statement read one partition at two moments](statement-reads-two-moments.md)
 - [A statement got `503` for memory that it held itself](statement-waits-for-its-own-memory.md)
+- [`status` blamed a new base for an archive that was only catching up](status-blames-a-new-base.md)
 - [`status` called a node `ready` whose `/readyz` failed](status-calls-a-cut-off-node-ready.md)
 - [`status` called a plain archive encrypted](status-calls-a-plain-archive-encrypted.md)
 - [Status said that all was well with an expired certificate](status-hides-expired-certificates.md)

@@ -12,6 +12,6 @@
 
 **Test:** `SmallWrites.*`, and `test_the_logs_are_kept_through_a_short_outage` in `tests/archive/test_bad_links.py`.
 
-**Cost:** A store that is slower than the live writes now slows them, once some two million wait on one node. One that dies then stops them for up to 55 s. The log may hold a third more entries in memory. A write costs two comparisons more. Calls never wait, so an archive that cannot even keep up with their results is too small, and gets a gap.
+**Cost:** A store that is slower than the live writes now slows them, once some two million wait on one node. One that dies then stops them for about a minute. The log may hold a third more entries in memory. A write costs two comparisons more. Calls never wait, so an archive that cannot even keep up with their results is too small, and gets a gap.
 
 **What failed:** Weighed, not built: to refuse all small writes above the bound. The log is freed by whole segments, so they would have stood still for as long as the archive needs for one.

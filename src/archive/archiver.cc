@@ -72,7 +72,7 @@ std::vector<Problem> diagnose_lag(const Catalog& catalog, const std::optional<Ar
   return {{"warning", what,
            report->following ? "The logs grow faster than it can be written. Before it gets a gap, writes slow down to "
                                "its pace; `tallyhost archive stop --abandon` would free them."
-                             : "It catches up once its new base is whole."}};
+                             : "It is reading the logs that it lacks, or taking a new base."}};
 }
 
 }  // namespace

@@ -9,6 +9,9 @@ namespace {
 // A repeat of the request waits for the same checkpoint, so a large one takes many.
 constexpr Duration kAskTimeout = 5s;
 constexpr Duration kRetryPause = 500ms;
+// A small file costs the store's latency and no more, so many go at once.
+constexpr std::size_t kMostLoosePuts = 12;
+constexpr std::uint64_t kMostLooseBytes = 2_MiB;
 
 bool is_described(std::string_view bytes, const CheckpointFile& file) {
   return bytes.size() == file.size_bytes && checksum(bytes) == file.sum;
@@ -40,9 +43,14 @@ void BaseCopy::next_group(Lane& lane) {
   if (next_.value < least_.size()) {
     next_ = next_.next();
     open(lane);
-  } else if (--busy_lanes_ == 0) {
-    done_(std::move(base_));
+  } else {
+    --busy_lanes_;
+    end_if_whole();
   }
+}
+
+void BaseCopy::end_if_whole() {
+  if (busy_lanes_ == 0 && loose_puts_ == 0) done_(std::move(base_));
 }
 
 // Replicas merge their blocks apart, so a base shares most with the last if it asks the same one first.
@@ -99,18 +107,33 @@ void BaseCopy::fetch(Lane& lane) {
 }
 
 void BaseCopy::store(Lane& lane) {
-  connection_->run(
-      [name = name_of_file(lane), file = lane.checkpoint.files[lane.file],
-       bytes = std::move(lane.bytes)](ObjectStore& store) -> Result<bool> {
-        if (!is_described(bytes, file)) return false;
-        TH_TRY(store.put(name, bytes));
-        return true;
+  connection_->compute(
+      [file = lane.checkpoint.files[lane.file],
+       bytes = std::move(lane.bytes)]() mutable -> Result<std::optional<Bytes>> {
+        return is_described(bytes, file) ? std::optional(std::move(bytes)) : std::nullopt;
       },
-      [this, &lane](bool was_sound) {
-        if (was_sound) return note_stored(lane);
+      [this, &lane](std::optional<Bytes> sound) {
+        if (sound) return put(lane, *std::move(sound));
         context_.bus.send(lane.lender, replica::CloseSnapshot{lane.handle, lane.file});
         try_again(lane, {Code::corrupt, "checksum", "a file has the wrong checksum"});
       });
+}
+
+void BaseCopy::put(Lane& lane, Bytes bytes) {
+  const std::uint64_t size_bytes = bytes.size();
+  auto work = [name = name_of_file(lane), bytes = std::move(bytes)](ObjectStore& store) {
+    return store.put(name, bytes);
+  };
+  if (loose_puts_ == kMostLoosePuts || loose_bytes_ + size_bytes > kMostLooseBytes)
+    return connection_->run(std::move(work), [this, &lane] { note_stored(lane); });
+  ++loose_puts_;
+  loose_bytes_ += size_bytes;
+  connection_->run(std::move(work), [this, size_bytes] {
+    --loose_puts_;
+    loose_bytes_ -= size_bytes;
+    end_if_whole();
+  });
+  note_stored(lane);
 }
 
 void BaseCopy::note_stored(Lane& lane) {

@@ -26,7 +26,7 @@ class BaseCopy {
     GroupId group;
     unsigned failures = 0;
     std::string trouble;
-    std::set<std::string> stored;  // The files that the store is known to have.
+    std::set<std::string> stored;  // The files that the store has, or is being given.
     NodeId lender;
     std::uint64_t handle = 0;
     Checkpoint checkpoint;
@@ -39,6 +39,8 @@ class BaseCopy {
   void next_file(Lane& lane);
   void fetch(Lane& lane);
   void store(Lane& lane);
+  void put(Lane& lane, Bytes bytes);
+  void end_if_whole();
   void note_stored(Lane& lane);
   void try_again(Lane& lane, const Error& cause);
   std::string name_of_file(const Lane& lane) const;
@@ -53,6 +55,9 @@ class BaseCopy {
   std::array<Lane, kLanes> lanes_;
   std::size_t busy_lanes_ = kLanes;
   GroupId next_;
+  // Of the puts that no lane waits for.
+  std::size_t loose_puts_ = 0;
+  std::uint64_t loose_bytes_ = 0;
 };
 
 }  // namespace th::archive

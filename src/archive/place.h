@@ -39,7 +39,7 @@ class Place {
   }
 
  private:
-  static constexpr unsigned kMostCalls = 12;  // A writer makes four at once, and its predecessor may not have ended.
+  static constexpr unsigned kMostCalls = 36;  // A writer makes 17 at once, and its predecessor may not have ended.
 
   std::shared_ptr<ObjectStore> store_;
   std::shared_ptr<Calls> running_;

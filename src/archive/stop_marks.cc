@@ -28,12 +28,24 @@ void StopMarks::note_running() {
   const std::string& place = context_.cluster.catalog()->archive;
   if (place.empty() || adoption_.is_in_doubt() || contains(places_, place)) return;
   places_.push_back(place);
-  cluster::write_note(context_.env.disk, kNotePath, places_);
+  save();
 }
 
 void StopMarks::forget(const std::string& place) {
   stopped_here_.erase(place);
-  if (std::erase(places_, place) > 0) cluster::write_note(context_.env.disk, kNotePath, places_);
+  if (std::erase(places_, place) > 0) save();
+}
+
+void StopMarks::save() {
+  if (std::exchange(is_saving_, true)) return;
+  const auto write = [&disk = context_.env.disk, places = places_] {
+    cluster::write_note(disk, kNotePath, places);
+    return places;
+  };
+  offload(context_.env, Pool::storage, write, [this](const std::vector<std::string>& saved) {
+    is_saving_ = false;
+    if (saved != places_) save();
+  });
 }
 
 void StopMarks::follow_catalog() {

@@ -30,15 +30,17 @@ class StopMarks {
   void review();
   void settle(const std::string& place, bool may_write, Done<> tried);
   void forget(const std::string& place);
+  void save();
 
   Context context_;
   const Adoption& adoption_;
   Opener open_;
   Timer timer_;
-  std::vector<std::string> places_;     // As on the disk.
+  std::vector<std::string> places_;     // The disk follows it.
   std::set<std::string> stopped_here_;  // By a command that this node took.
   std::set<std::string> busy_;
   Instant answer_at_;
+  bool is_saving_ = false;
 };
 
 }  // namespace th::archive

@@ -21,6 +21,9 @@ constexpr Duration kUsualRefusal = 1s;  // So the first pause of all copies is a
 constexpr Duration kRetryDelay = 200ms;
 // Deletes alone can make a copy this much larger, by their marks and their writes' ids.
 constexpr std::uint64_t kSlightGrowthBytes = 16_KiB;
+// A small file costs the latency of its sync and no more, so a copy of many syncs them together.
+constexpr std::uint64_t kSmallFileBytes = 1_MiB;
+constexpr std::size_t kSyncsAtOnce = 8;
 
 bool needs_snapshot(const Replica& replica) {
   return replica.health == Health::damaged || (replica.health != Health::leaving && replica.raft.snapshot_needed());
@@ -32,14 +35,14 @@ bool is_loading(const Replica& replica) {
 
 std::string staging_of(GroupId group) { return fmt::format("incoming/{}", group); }
 
-// The last chunk of a file also checks it. Code::corrupt then means that the source's copy may be bad.
-Result<> store_chunk(FileSystem& disk, const std::string& staging, const CheckpointFile& file, std::uint64_t offset,
-                     std::shared_ptr<File>& out, std::string_view chunk) {
+// Gives the file once it is whole and checked. Code::corrupt then means that the source's copy may be bad.
+Result<std::shared_ptr<File>> store_chunk(FileSystem& disk, const std::string& staging, const CheckpointFile& file,
+                                          std::uint64_t offset, std::shared_ptr<File>& out, std::string_view chunk) {
   if (offset == 0) out = TH_TRY(disk.open(fmt::format("{}/{}", staging, file.name), FileSystem::Mode::create));
   TH_TRY(out->write(offset, chunk));
-  if (!chunk.empty() && offset + chunk.size() < file.size_bytes) return {};
-  TH_TRY(out->sync());
-  return verify(*std::exchange(out, nullptr), file);
+  if (!chunk.empty() && offset + chunk.size() < file.size_bytes) return nullptr;
+  TH_TRY(verify(*out, file));
+  return std::exchange(out, nullptr);
 }
 
 Result<> move_files(FileSystem& disk, GroupId group, const Checkpoint& checkpoint) {
@@ -329,7 +332,9 @@ bool SnapshotFetcher::may_read_again(Fetch& fetch, const Error& cause) const {
 }
 
 void SnapshotFetcher::next_chunk(const FetchPtr& fetch) {
-  if (fetch->file == fetch->snapshot.checkpoint.files.size()) return move_in(fetch);
+  const bool has_all = fetch->file == fetch->snapshot.checkpoint.files.size();
+  if (fetch->unsynced.size() >= (has_all ? 1 : kSyncsAtOnce)) return sync_together(fetch);
+  if (has_all) return move_in(fetch);
   const ReadSnapshot request{fetch->snapshot.handle, fetch->file, fetch->offset, fetch->most_bytes};
   bus_.ask(fetch->source, request, kReadTimeout, [this, fetch](Result<Bytes> chunk) {
     if (!chunk && may_read_again(*fetch, chunk.error())) {
@@ -341,13 +346,32 @@ void SnapshotFetcher::next_chunk(const FetchPtr& fetch) {
     gauge_.count_copied(fetch->replica->id, std::exchange(fetch->chunk_bytes, chunk->size()));
     auto work = [&disk = env_.disk, staging = staging_of(fetch->replica->id), &at = *fetch,
                  chunk = *std::move(chunk)]() -> Result<> {
-      TH_TRY(store_chunk(disk, staging, at.snapshot.checkpoint.files[at.file], at.offset, at.out, chunk));
-      at.offset = at.out ? at.offset + chunk.size() : 0;
-      if (!at.out) ++at.file;
+      const std::vector<CheckpointFile>& files = at.snapshot.checkpoint.files;
+      std::shared_ptr<File> whole = TH_TRY(store_chunk(disk, staging, files[at.file], at.offset, at.out, chunk));
+      at.offset = whole ? 0 : at.offset + chunk.size();
+      if (!whole) return {};
+      if (files[at.file++].size_bytes > kSmallFileBytes || files.size() < kSyncsAtOnce) return whole->sync();
+      at.unsynced.push_back(std::move(whole));
       return {};
     };
     step(fetch, std::move(work), &SnapshotFetcher::next_chunk);
   });
+}
+
+// Pool::storage has too few threads to wait with.
+void SnapshotFetcher::sync_together(const FetchPtr& fetch) {
+  const auto state = std::make_shared<std::pair<std::size_t, Result<>>>(fetch->unsynced.size(), Result<>());
+  for (std::shared_ptr<File>& file : std::exchange(fetch->unsynced, {})) {
+    offload(
+        env_, Pool::archive, [file = std::move(file)] { return file->sync(); },
+        [this, fetch, state](const Result<>& synced) {
+          auto& [left, outcome] = *state;
+          if (!synced) outcome = synced;
+          if (--left > 0) return;
+          if (!outcome || fetch->replica->health == Health::leaving) return finish(fetch, outcome);
+          next_chunk(fetch);
+        });
+  }
 }
 
 void SnapshotFetcher::move_in(const FetchPtr& fetch) {

@@ -53,6 +53,7 @@ class SnapshotFetcher {
     std::uint64_t most_bytes = UINT64_MAX;
     unsigned failed_reads = 0;  // In a row.
     std::shared_ptr<File> out;
+    std::vector<std::shared_ptr<File>> unsynced;  // Small files that are whole.
     Instant started;
     bool extends = false;     // The copy may hold only what the replica lacks.
     bool shrinks = false;     // The copy frees at least as much room as it takes.
@@ -81,6 +82,7 @@ class SnapshotFetcher {
   void make_room(const FetchPtr& fetch, const Result<>& refusal);
   bool may_read_again(Fetch& fetch, const Error& cause) const;
   void next_chunk(const FetchPtr& fetch);
+  void sync_together(const FetchPtr& fetch);
   void move_in(const FetchPtr& fetch);
   void install(const FetchPtr& fetch);
   void finish(const FetchPtr& fetch, const Result<>& outcome);

@@ -202,3 +202,9 @@ def test_a_new_keeper_frees_the_room_of_a_base_whose_head_did_not_fit(
         source.start(1)
         eventually(lambda: source.log(1).count("failed on purpose") >= 3, "three writers to fail")
         assert not era.exists()
+
+
+@pytest.mark.xfail(reason="an archive has no retention", raises=AssertionError, strict=True)
+def test_an_archive_can_drop_its_oldest_base_without_a_purge(start_cluster: StartCluster, tmp_path: Path) -> None:
+    source = archived(start_cluster, folder := tmp_path / "archive")
+    assert source.retrying("PUT", "/v1/archive", {"destination": str(folder), "retention": "1s"}).status == 200

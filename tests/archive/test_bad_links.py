@@ -1,5 +1,6 @@
 """A standby and an archive bear with links that are slow, or that break and come back."""
 
+import collections
 import contextlib
 import random
 import shutil
@@ -14,7 +15,7 @@ from conftest import StartCluster
 from harness import Cluster, eventually
 from object_server import ObjectServer
 from slow_link import SlowLink
-from test_archive import archived
+from test_archive import archived, restored
 from test_archive import note as archived_note
 from test_archive_ownership import adopted
 from test_promotion import MB, FarSites
@@ -78,6 +79,20 @@ def test_a_link_that_breaks_does_not_cost_the_backlog(sites):
     assert sites.far.fetched_bytes < 85 * MB
 
 
+def test_a_segment_arrives_though_the_link_never_carries_it_whole(sites):
+    sites.standby.down()
+    sites.write(12 * MB, key=1)
+    sites.await_archive()
+    sites.far.fetched_bytes, sites.far.breaks_at_bytes = 0, 4 * MB
+    sites.standby.up()
+    for outage in range(1, 3):
+        eventually(lambda: sites.far.fetched_bytes >= sites.far.breaks_at_bytes, "the link to break")
+        time.sleep(4 if outage == 1 else 0.5)  # Longer and shorter than a node repeats a request.
+        sites.far.breaks_at_bytes += 5 * MB
+    eventually(lambda: numbers(sites.standby) == sites.notes or sites.far.fetched_bytes >= 14 * MB, "the rows")
+    assert numbers(sites.standby) == sites.notes
+
+
 def test_a_slow_folder_is_not_taken_for_a_silent_one(start_cluster, tmp_path):
     both = Sites(start_cluster, tmp_path, schema=WIDER)
     both.standby.down()
@@ -121,6 +136,18 @@ def test_the_logs_are_kept_through_a_round_that_takes_long(start_cluster, s3, mo
         link.bytes_a_second = NEVER
         cluster.cli("archive", "start", place)
         assert "the archive has lost" not in cluster.log(1)
+
+
+@pytest.mark.xfail(reason="each of a restore's passes and threads reads them", raises=AssertionError, strict=True)
+def test_a_restore_fetches_no_segment_more_than_twice(start_cluster, s3, monkeypatch):
+    source = archived(start_cluster, place := s3.place())
+    source.insert("notes", [archived_note(1)])
+    source.cli("archive", "stop")
+    with SlowLink(s3.environment["AWS_ENDPOINT_URL_S3"]) as link:
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", link.url)
+        restored(start_cluster, place)
+    fetched = collections.Counter(one.split()[1] for one in link.requests if b"/logs/" in one.split()[1])
+    assert max(fetched.values()) <= 2
 
 
 def abandon_in_an_outage(both: Sites) -> Path:

@@ -3,9 +3,11 @@
 import itertools
 import random
 import re
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -14,7 +16,7 @@ from conftest import StartCluster
 from harness import eventually
 from object_server import ObjectServer
 from slow_link import SlowLink
-from test_standby import PARTITIONS, Sites, ask, await_current, note, numbers
+from test_standby import PARTITIONS, Sites, Writer, ask, await_current, note, numbers
 from traffic import Ledger
 
 PRICES = 60
@@ -97,6 +99,38 @@ def test_a_promotion_over_a_slow_link_at_a_random_moment_matches_a_model(sites, 
     sites.standby.cli("promote", "--without-archive")
     assert shown <= numbers(sites.standby) <= sites.notes
     assert 1 <= sites.promoted_edition() <= sites.edition
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_switch_under_writes_whose_primary_loses_its_link_at_a_random_moment_matches_a_model(sites, seed):
+    draw = random.Random(seed)
+    is_stall, begins_s = seed % 2 == 0, draw.uniform(-1, 0) if seed < 2 else draw.uniform(0, 2)
+    sites.far.request_delay_s = draw.uniform(0.05, 0.15)
+    writer = Writer(sites.primary)
+    writer.rows.clear()
+
+    def congest() -> None:
+        time.sleep(max(begins_s, 0))
+        sites.near.is_up.clear() if is_stall else setattr(sites.near, "request_delay_s", 11)
+        time.sleep(draw.uniform(22, 25))  # Longer than a dead primary is waited for.
+        sites.near.request_delay_s = 0
+        sites.near.is_up.set()
+
+    with writer.running(), ThreadPoolExecutor(1) as pool:
+        writer.goes_on()
+        congestion = pool.submit(congest)
+        time.sleep(max(-begins_s, 0))
+        ended = sites.standby.cli("promote", check=False)
+        if ended.returncode != 0:
+            assert "Nothing has been stopped" in ended.stderr
+            congestion.result()
+            sites.await_archive()
+            writer.goes_on()
+            ended = sites.standby.cli("promote")
+        assert sites.primary.request("POST", "/v1/tables/notes/rows", [note(-1)]).status == 503
+    assert "nothing is lost" in ended.stdout
+    writer.check(sites.standby, datetime.now(UTC))
+    assert sites.promoted_edition() == sites.edition
 
 
 def test_a_planned_switch_outwaits_a_read_that_takes_longer_than_a_primary_may_be_silent(sites):

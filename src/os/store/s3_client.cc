@@ -1,5 +1,6 @@
 #include "os/store/s3_client.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <curl/curl.h>
@@ -81,6 +82,14 @@ int count(void* data, curl_off_t /*to_receive*/, curl_off_t received, curl_off_t
   return 0;
 }
 
+std::optional<std::uint64_t> size_behind_range(CURL* curl) {
+  curl_header* range = nullptr;
+  if (curl_easy_header(curl, "Content-Range", 0, CURLH_HEADER, -1, &range) != CURLHE_OK) return std::nullopt;
+  const std::string text = range->value;
+  std::uint64_t size_bytes = 0;
+  return absl::SimpleAtoi(text.substr(text.rfind('/') + 1), &size_bytes) ? std::optional(size_bytes) : std::nullopt;
+}
+
 // Only the code is shown, since the rest may repeat the request's headers.
 std::unexpected<Error> refusal(long status, const Bytes& body) {
   pugi::xml_document document;
@@ -151,14 +160,17 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
   set(CURLOPT_NOPROGRESS, 0L);
   set(CURLOPT_XFERINFOFUNCTION, count);
   set(CURLOPT_XFERINFODATA, &progress);
-  if (const CURLcode outcome = curl_easy_perform(curl); outcome != CURLE_OK)
+  const CURLcode outcome = curl_easy_perform(curl);
+  long status = 0;
+  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
+  const std::optional<std::uint64_t> whole_bytes = status == 206 ? size_behind_range(curl) : std::nullopt;
+  if (outcome != CURLE_OK && !(request.takes_part && whole_bytes && !response.body.empty()))
     return fail(Code::unavailable, "s3", "{}", curl_easy_strerror(outcome));
   answered_ = true;
 
-  long status = 0;
   curl_off_t size_bytes = 0;
-  curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
   curl_easy_getinfo(curl, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &size_bytes);
+  if (status == 206 && !whole_bytes) return fail(Code::io, "s3", "its answer does not say how large the object is");
   // A POST may fail after its status has been sent.
   if (status / 100 != 2 || (method == "POST" && response.body.contains("<Error>")))
     return refusal(status, response.body);
@@ -166,7 +178,8 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
     response.etag = etag->value;
   if (curl_header* id = nullptr; curl_easy_header(curl, "x-amz-version-id", 0, CURLH_HEADER, -1, &id) == CURLHE_OK)
     has_met_versions_ = true;
-  response.size_bytes = size_bytes;
+  response.size_bytes = whole_bytes.value_or(size_bytes);
+  response.is_range = status == 206;
   response.was_repeated = sendings > 1;
   return response;
 }

@@ -20,13 +20,15 @@ class S3Client {
     std::map<std::string, std::string> query;
     std::vector<std::string> headers;
     std::string_view body;
-    bool is_ahead = false;  // Of its need, so it is not repeated.
+    bool is_ahead = false;    // Of its need, so it is not repeated.
+    bool takes_part = false;  // Of a range: if the link breaks, the bytes that have come are a success.
   };
 
   struct Response {
     Bytes body;
     std::string etag;
-    std::uint64_t size_bytes = 0;  // As announced, also for HEAD.
+    std::uint64_t size_bytes = 0;  // Of the whole object, also for HEAD or a range.
+    bool is_range = false;
     bool was_repeated = false;
   };
 

@@ -79,23 +79,14 @@ class S3Store final : public ExternalStore {
   Fn<Result<Bytes>()> get_in_order(std::vector<std::string> names) override {
     using Coming = std::deque<std::future<Result<S3Client::Response>>>;
     return [this, names = std::move(names), asked = 0UZ, coming = Coming()]() mutable -> Result<Bytes> {
-      const std::string first_range = fmt::format("Range: bytes=0-{}", kAheadBytes);
-      for (; asked < names.size() && coming.size() < kReadsAtOnce; ++asked) {
-        const S3Client::Request request{.key = prefix_ + names[asked], .headers = {first_range}, .is_ahead = true};
-        coming.push_back(std::async(std::launch::async, &S3Client::send, client_, request));
-      }
+      for (; asked < names.size() && coming.size() < kReadsAtOnce; ++asked)
+        coming.push_back(begin_to_get(prefix_ + names[asked]));
       const std::string key = prefix_ + names.at(asked - coming.size());
       Result<S3Client::Response> beginning = coming.front().get();
       coming.pop_front();
       // One at a time: if all started over together, none might be whole when the link breaks again.
-      if (!beginning && beginning.error().code == Code::io)
-        beginning = client_->send({.key = key, .headers = {first_range}});
-      S3Client::Response object = TH_TRY(std::move(beginning));
-      if (object.body.size() != kAheadBytes + 1) return std::move(object.body);
-      // The last byte comes twice, as a range cannot be empty.
-      const std::string range = fmt::format("Range: bytes={}-", kAheadBytes);
-      Bytes rest = TH_TRY(client_->send({.key = key, .headers = {range, "If-Match: " + object.etag}})).body;
-      return std::move(rest.insert(0, object.body, 0, kAheadBytes));
+      if (!beginning && beginning.error().code == Code::io) beginning = client_->send(first_range_of(key));
+      return get_rest(key, TH_TRY(std::move(beginning)));
     };
   }
 
@@ -212,6 +203,41 @@ class S3Store final : public ExternalStore {
     std::string id;  // Empty for the object as such.
   };
 
+  static S3Client::Request first_range_of(const std::string& key) {
+    return {.key = key, .headers = {fmt::format("Range: bytes=0-{}", kAheadBytes)}, .takes_part = true};
+  }
+
+  std::future<Result<S3Client::Response>> begin_to_get(const std::string& key) {
+    if (const std::scoped_lock lock(mutex_); unfinished_key_ == key) {
+      unfinished_key_.clear();
+      std::promise<Result<S3Client::Response>> kept;
+      kept.set_value(std::exchange(unfinished_, {}));
+      return kept.get_future();
+    }
+    S3Client::Request request = first_range_of(key);
+    request.is_ahead = true;
+    return std::async(std::launch::async, &S3Client::send, client_, request);
+  }
+
+  // An object may be larger than what the link carries between two breaks, so no byte of it is fetched twice.
+  Result<Bytes> get_rest(const std::string& key, S3Client::Response object) {
+    while (object.is_range && object.body.size() < object.size_bytes) {
+      const std::string range = fmt::format("Range: bytes={}-", object.body.size());
+      Result<S3Client::Response> part =
+          client_->send({.key = key, .headers = {range, "If-Match: " + object.etag}, .takes_part = true});
+      if (!part && part.error().code != Code::io) return std::unexpected(part.error());
+      if (!part) {
+        const std::scoped_lock lock(mutex_);
+        unfinished_key_ = key;
+        unfinished_ = std::move(object);
+        return std::unexpected(part.error());
+      }
+      if (!part->is_range || part->body.empty()) return strange_answer();
+      object.body = std::move(part->body.insert(0, object.body));
+    }
+    return std::move(object.body);
+  }
+
   Result<> remove_all(const std::vector<Version>& versions) {
     for (std::size_t first = 0; first < versions.size(); first += kKeysOfADelete) {
       pugi::xml_document document;
@@ -293,6 +319,10 @@ class S3Store final : public ExternalStore {
 
   const std::shared_ptr<S3Client> client_;
   const std::string prefix_;
+  std::mutex mutex_;
+  // The beginning of the last object of get_in_order() whose link broke.
+  std::string unfinished_key_;
+  S3Client::Response unfinished_;
 };
 
 }  // namespace
