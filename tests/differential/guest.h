@@ -4,6 +4,7 @@
 #include <tallyhost/service.h>
 
 #include <map>
+#include <span>
 
 using namespace tallyhost;
 
@@ -85,13 +86,24 @@ T kept(const Cell& cell) {
   }
 }
 
-inline Json list(const std::vector<Json>& items) { return items; }
+// Takes only the room that it needs, so that the 40 MB of the largest tallies fit the default memory.
+inline Json list(std::span<const Json> items) {
+  std::size_t size = 2;
+  for (const Json& item : items) size += item.text().size() + 1;
+  std::string text;
+  text.reserve(size);
+  text += '[';
+  for (const Json& item : items) text.append(text.size() > 1 ? "," : "").append(item.text());
+  text += ']';
+  return Json::verbatim(std::move(text));
+}
+inline Json list(std::initializer_list<Json> items) { return list(std::span(items.begin(), items.size())); }
 
 template <class Range, class Print>
 Json each_of(const Range& range, Print print) {
   std::vector<Json> items;
   for (const auto& item : range) items.push_back(print(item));
-  return items;
+  return list(items);
 }
 
 template <class T>
@@ -127,7 +139,7 @@ Json printed(const T& value) {
   } else if constexpr (requires { value.keys(); }) {
     std::vector<Json> entries;
     for (const auto& [key, measures] : value) entries.push_back(list({printed(key), printed(measures)}));
-    return entries;
+    return list(entries);
   } else {
     return value;
   }
@@ -139,7 +151,7 @@ template <class Keyed>
 Json by_search(const Keyed& keyed) {
   std::vector<Json> entries;
   for (const auto& key : keyed.keys()) entries.push_back(list({printed(key), printed(*keyed.find(key))}));
-  return entries;
+  return list(entries);
 }
 
 template <class Keyed>
@@ -148,7 +160,7 @@ Json by_pointers(const Keyed& keyed) {
   std::ranges::transform(keyed, std::back_inserter(kept), [](const auto& entry) { return &entry; });
   std::vector<Json> entries;
   for (const auto* entry : kept) entries.push_back(list({printed(entry->first), printed(entry->second)}));
-  return entries;
+  return list(entries);
 }
 
 template <class Keyed>
