@@ -98,5 +98,5 @@ def test_an_erasure_during_a_replacement_stays(cluster: Cluster, tmp_path: Path)
     load(cluster, table := create(cluster, schema()), file := write(tmp_path / "a.csv", OLD))
     rival = before("/rows?", 0, lambda: erase(cluster, table, 1))
     done = run_through(cluster, lambda _method, path, _body: rival(path), "load", table, file, REPLACE)
-    assert done.returncode == 1 and "run it again" in done.stderr
+    assert done.returncode == 0 and "59 inserted" in done.stdout and "1 stale" in done.stdout
     assert not stored(cluster, table) and count(cluster, table) == 59
