@@ -8,8 +8,10 @@
 
 **Cause:** Every copy went by the deleted versions.
 
-**Fix:** Only a copy that nobody asked for does. The others take all rows and forget those deletes.
+**Fix:** The first copy into an empty table takes all rows and forgets those deletes.
 
 **Test:** `test_a_first_copy_has_the_rows_that_were_deleted_before`.
 
 **Cost:** None.
+
+**What failed:** At first every `--copy-again` did so too, which broke the promise that deleted versions outlast a swap. `test_a_copy_that_is_asked_for_needs_a_greater_version` checks that.

@@ -19,4 +19,4 @@ If it cannot complete, it asks the partitions. Each share names its batch and th
 
 To close only the partitions that have the batch was rejected on paper: the last batch of a large transaction opens partitions that have no share of it.
 
-**What is left:** Calls see the cut batch while no follower runs, and during a copy that starts by itself.
+**What is left:** Calls see the cut batch while no follower runs, and during a copy that starts by itself. So they do a cut append of a Delta commit. To hide those, every batch would need a second round that opens its partitions, and calls would get `503` between the two, 50 times a second. `test_no_cut_batch_is_served_while_no_follower_runs` and `test_no_call_sees_a_part_of_a_commit` are expected to fail.

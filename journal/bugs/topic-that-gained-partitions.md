@@ -14,4 +14,4 @@
 
 **Cost:** Up to 20 MB. A resumed first reading of several partitions reads from the start.
 
-**What is left:** Beyond 500,000 rows only a sample is watched.
+**What is left:** Beyond 500,000 rows only a sample is watched. Later readings watch nothing, as a row may go on elsewhere once its earlier changes have been read. To tell the two apart after a stop, the note would need the positions at which the table was last current. `test_a_row_in_two_partitions_stops_a_later_reading` is expected to fail.

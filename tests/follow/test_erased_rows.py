@@ -45,7 +45,19 @@ def test_a_row_stays_out_until_postgres_changes_it(
         assert follower.said().count(" anew, as ") == 2
     with pair.follow("--copy-again") as follower:
         follower.await_following()
-        assert after(pair, follower, "vacuum full $") == [1, 2, 3, 4]
+        assert after(pair, follower, "vacuum full $") == ([1, 3] if versions else [1, 2, 3, 4])
+
+
+def test_a_copy_that_is_asked_for_needs_a_greater_version(cluster: Cluster, server: Postgres) -> None:
+    pair = Pair(cluster, server, {**NOTED, "version_by": "step"})
+    pair.run("insert into $ values (1, 1, 4), (2, 2, 5), (3, 3, 6)")
+    rows = [{"id": n, "account": n, "step": 5} for n in (1, 2, 3)]
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/rows", rows).ok()
+    erase(cluster, pair.name, 2)
+    erase(cluster, pair.name, 3)
+    with pair.follow("--copy-again") as follower:
+        follower.await_following()
+        assert after(pair, follower, "vacuum full $") == [1, 3]
 
 
 def test_a_first_copy_has_the_rows_that_were_deleted_before(cluster: Cluster, server: Postgres) -> None:

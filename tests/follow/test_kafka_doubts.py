@@ -248,3 +248,13 @@ def test_a_topic_with_versions_may_begin_with_a_short_tombstone(cluster: Cluster
     topic.log.add(None, {"id": 2})
     topic.send(1)
     assert topic.read() == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a first reading watches the rows' partitions")
+def test_a_row_in_two_partitions_stops_a_later_reading(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING, partitions=2)
+    topic.read()
+    for step, log in enumerate(topic.logs):
+        log.add({**KEY, "step": step}, KEY)
+    with following(cluster, topic.table, topic.url) as follower:
+        assert not catches_up(cluster, topic.table, follower)

@@ -247,6 +247,13 @@ def test_no_cut_batch_is_served_after_its_log_is_lost(
     assert count_of(pair) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each partition serves its share at once")
+def test_no_cut_batch_is_served_while_no_follower_runs(start_cluster: StartCluster, server: Postgres) -> None:
+    pair = Pair(start_cluster(nodes=4, replicas=1), server)
+    cut_a_batch(pair)
+    assert count_of(pair) == 0
+
+
 def test_a_follower_of_the_right_server_completes_a_hidden_batch(start_cluster: StartCluster, server: Postgres) -> None:
     pair = Pair(start_cluster(nodes=4, replicas=1), server)
     cut_a_batch(pair)

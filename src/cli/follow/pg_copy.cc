@@ -38,7 +38,7 @@ class Copy {
   Copy(Follower& stage, const PgSession& session, const PgMirror* earlier, Lsn position)
       : stage_(stage), session_(session), connection_(session.connection), earlier_(earlier), position_(position) {}
 
-  Result<> fill(PgFeed feed, const std::string& publication, const PgNumbers& bound) {
+  Result<> fill(PgFeed feed, const std::string& publication, const PgNumbers& bound, bool is_first) {
     mirror_.slot = session_.slots.name_for(stage_.table().id().value);
     mirror_.publication = publication.empty() ? mirror_.slot : publication;
     if (publication.empty()) TH_TRY(create_publication(connection_, session_.table, mirror_.slot));
@@ -55,7 +55,8 @@ class Copy {
     // Each key comes once, so versions only keep out the rows that were deleted here.
     const bool leaves_out_erased = earlier_ != nullptr && TH_TRY(pass_backlog(columns)) == PgChanged::some;
     if (leaves_out_erased) stage_.set_erased_rows(ErasedRows::stay_out);
-    ChangeSink sink(stage_, /*by_version=*/leaves_out_erased, [](std::uint32_t /*lane*/, FeedPosition position) {
+    const bool by_version = earlier_ != nullptr ? leaves_out_erased : !is_first;
+    ChangeSink sink(stage_, by_version, [](std::uint32_t /*lane*/, FeedPosition position) {
       return fmt::format("row {} of the copy", position.minor);
     });
     TH_TRY(copy_checked(look, columns, sink));
@@ -160,6 +161,14 @@ std::string choose_publication(const Options& options, const PgMirror* earlier) 
   return keeps_it ? earlier->publication : options.publication;
 }
 
+// Only that forgets deleted versions, of which a table that was tried out and emptied has one for each row. After a
+// rescue, a table may be unreadable until it is replaced.
+Result<bool> is_first_copy(Follower& follower) {
+  const Result<bool> has_rows = follower.has_mirror() ? true : follower.table().has_rows(follower.client());
+  if (!has_rows && has_rows.error().retryable()) return has_rows;
+  return !has_rows.value_or(true);
+}
+
 // A command that ends here would leave a slot that holds the server's log.
 Result<> drop_try(Follower& follower, const PgFeed& feed, std::uint32_t table) {
   PgConnection connection = TH_TRY(PgConnection::open(follower.options().place));
@@ -207,7 +216,8 @@ Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& 
     TH_TRY(session.slots.drop_slots());
   }
   const Lsn position = earlier != nullptr ? follower.state().positions.at(0).major : 0;
-  const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication, bound);
+  const bool is_first = TH_TRY(is_first_copy(follower));
+  const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication, bound, is_first);
   if (filled) return follower.swap(std::move(stage));
   if (!filled.error().retryable()) std::ignore = drop_try(follower, feed, session.table.id);
   if (earlier != nullptr && has_lost_partition(earlier->catalog, look) &&
