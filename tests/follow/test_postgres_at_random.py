@@ -10,6 +10,7 @@ import signal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import takewhile
 
 import pytest
 from conftest import StartCluster
@@ -185,14 +186,14 @@ def test_the_table_equals_its_source_or_the_follower_stops(
     definition = f"{TABLE} partition by range (id); {LONG}; {FIRST} {SECOND}" if is_partitioned else f"{TABLE}; {LONG}"
     pair = Pair(start_cluster(partitions=4), server, SCHEMA, definition)
     harmless = {"upkeep": UPKEEP, "migration": MIGRATIONS + OF_PARTITIONS * is_partitioned}
-    ran: set[str] = set()  # In this round, but for the pruning or dropping of an empty partition.
+    ran: list[str] = []  # In this round, but for the pruning or dropping of an empty partition.
 
     def run(statements: list[str], count: int) -> None:
         for statement in draw.choices(statements, k=count):
             print(drawn := statement.replace("@", str(draw.randrange(9))).replace("#", str(next(numbers))))
             part = {PRUNING: 1, DROPPING: 2}.get(drawn)
             if not part or server.run(f"select 1 from {pair.name}_{part} limit 1"):
-                ran.add(drawn)
+                ran.append(drawn)
             pair.run(drawn)
 
     def happen(event: str) -> None:
@@ -253,6 +254,7 @@ def test_the_table_equals_its_source_or_the_follower_stops(
                 follower.start()
                 assert pair.catches_up(follower), follower.said()
             else:
-                has_erased = any("drop note" in one for one in ran) or (DROPPING in ran and "truncate $" not in ran)
+                since_truncation = takewhile(lambda one: one != "truncate $", reversed(ran))
+                has_erased = any("drop note" in one for one in ran) or DROPPING in since_truncation
                 assert not has_erased or "restore" in events, follower.said()
             pair.check_one_slot()
