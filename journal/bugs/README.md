@@ -154,6 +154,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A backup released the log that the archive had yet to read](backup-releases-the-archives-log.md)
 - [A backup could save a table's definition from after its rows](backup-saves-a-later-catalog.md)
 - [A backup saved narrowed rights without the writes that had used the wider ones](backup-saves-later-rights.md)
+- [A backup failed beside a cut link](backup-stops-at-a-cut-link.md)
 - [A backup succeeded though S3 had not completed an upload](backup-succeeds-without-an-object.md)
 - [Backups starved themselves, each other and repairs, and ended at a second restart](backups-starve.md)
 - [A bad sector in the result store or the log was never repaired](bad-sector-is-never-repaired.md)
@@ -329,6 +330,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [An erased result stayed on every node that had held its group earlier](erased-result-stays-on-former-holders.md)
 - [Another principal's erased result gives `410`, and not `404`](erased-result-tells-of-itself.md)
 - [Erasing a result on a short disk crashed the nodes, again at each start](erasure-crashes-nodes-on-a-short-disk.md)
+- [The erasure of a large answer failed another call without a key](erasure-fails-another-large-call.md)
 - [One client's erasures made other clients' large answers fail](erasures-starve-large-answers.md)
 - [`--backslashes=escape` was ignored in a file of one column](escapes-in-one-column.md)
 - [The exact percentile of the payments example was wrong while rows arrived](exact-percentile-under-writes.md)

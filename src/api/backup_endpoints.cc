@@ -1,6 +1,7 @@
 // What `tallyhost backup` reads. The node that is asked keeps nothing: it relays to the group's leader.
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include "api/backup_protocol.h"
 #include "api/endpoints.h"
@@ -48,16 +49,28 @@ bool has_dropped_table(const ApiParts& parts, GroupId group) {
 
 HttpResponse binary(Bytes body) { return {200, {{"Content-Type", "application/octet-stream"}}, std::move(body)}; }
 
-// A snapshot's id is "NODE-HANDLE".
-Result<std::pair<NodeId, std::uint64_t>> parse_snapshot(const Catalog& catalog, const std::string& id) {
-  const std::size_t dash = id.find('-');
-  NodeId node;
+// Earlier releases pass no snapshot on.
+Way way_to_snapshots(ApiParts& parts, GroupId group) {
+  const Way way = parts.cluster.router().way(group);
+  return parts.env.level >= kPinningLevel ? way : Way{way.to};
+}
+
+// A snapshot's id is "NODE-HANDLE", and then "-NODE" if the way to it leads through that one.
+std::string snapshot_id(Way way, std::uint64_t handle) {
+  return fmt::format("{}-{}{}", way.to, handle, way.via ? fmt::format("-{}", way.via) : "");
+}
+
+Result<std::pair<Way, std::uint64_t>> parse_snapshot(const ApiParts& parts, const std::string& id) {
+  const std::vector<std::string> fields = absl::StrSplit(id, '-');
+  const auto names_node = [&](std::size_t at, NodeId& node) {
+    return absl::SimpleAtoi(fields[at], &node.value) && parts.cluster.catalog()->find(node) != nullptr;
+  };
+  Way way;
   std::uint64_t handle = 0;
-  if (dash == std::string::npos || !absl::SimpleAtoi(id.substr(0, dash), &node.value) ||
-      !absl::SimpleAtoi(id.substr(dash + 1), &handle) || catalog.find(node) == nullptr) {
-    return fail(Code::not_found, "unknown_snapshot", "there is no such snapshot");
-  }
-  return std::pair(node, handle);
+  const bool has_way =
+      fields.size() == 2 || (fields.size() == 3 && parts.env.level >= kPinningLevel && names_node(2, way.via));
+  if (has_way && names_node(0, way.to) && absl::SimpleAtoi(fields[1], &handle)) return std::pair(way, handle);
+  return fail(Code::not_found, "unknown_snapshot", "there is no such snapshot");
 }
 
 // Whatever went wrong with one copy, another try may find a better one.
@@ -65,30 +78,27 @@ std::unexpected<Error> try_again(const Error& cause) {
   return fail(Code::unavailable, cause.reason, "{}", cause.detail);
 }
 
-// Succeeds if the group's leader has passed a fence, and names it in the hint.
-void fence(ApiParts& parts, GroupId group, Done<Fenced> done) {
-  const NodeId leader = parts.cluster.router().leader(group);
-  parts.bus.ask(leader, FenceGroup{group}, 2 * kFencePatience,
-                [&parts, group, leader, done = std::move(done)](Result<Fenced> fenced) mutable {
-                  if (fenced && fenced->passed) {
-                    fenced->hint.leader = leader;
-                    return done(std::move(fenced));
-                  }
-                  if (fenced) parts.cluster.router().learn(group, fenced->hint);
-                  parts.cluster.router().doubt(group);
-                  done(leaderless(group));
-                });
+// Succeeds if the node at the end of the way leads the group, and has passed a fence.
+void fence(ApiParts& parts, GroupId group, Way way, Done<LogIndex> done) {
+  detour::ask(
+      parts.bus, way, FenceGroup{group}, 2 * kFencePatience,
+      [&router = parts.cluster.router(), group, way, done = std::move(done)](const Result<Fenced>& fenced) mutable {
+        if (fenced) router.note_answer(way);
+        if (fenced && fenced->passed) return done(fenced->index);
+        if (fenced) router.learn(group, fenced->hint);
+        router.doubt(group);
+        done(leaderless(group));
+      });
 }
 
-void open_at(ApiParts& parts, NodeId leader, const replica::OpenSnapshot& request, Duration wait,
-             Done<OpenedSnapshot> done) {
-  parts.bus.ask(leader, request, wait,
-                [&parts, leader, done = std::move(done)](Result<replica::OpenSnapshot::Reply> reply) mutable {
-                  if (!reply && reply.error().reason == "timeout") reply.error().reason = "slow_snapshot";
-                  if (!reply) return done(try_again(reply.error()));
-                  done(OpenedSnapshot{parts.cluster.catalog()->cluster, fmt::format("{}-{}", leader, reply->handle),
-                                      std::move(reply->checkpoint)});
-                });
+void open_at(ApiParts& parts, Way way, const replica::OpenSnapshot& request, Duration wait, Done<OpenedSnapshot> done) {
+  detour::ask(parts.bus, way, request, wait,
+              [&parts, way, done = std::move(done)](Result<replica::OpenSnapshot::Reply> reply) mutable {
+                if (!reply && reply.error().reason == "timeout") reply.error().reason = "slow_snapshot";
+                if (!reply) return done(try_again(reply.error()));
+                done(OpenedSnapshot{parts.cluster.catalog()->cluster, snapshot_id(way, reply->handle),
+                                    std::move(reply->checkpoint)});
+              });
 }
 
 void with_latest_catalog(ApiParts& parts, Done<Catalog> done) {
@@ -174,6 +184,14 @@ void read_results(ApiParts& parts, ReadResults request, Done<results::DumpPage> 
   parts.replicas.fence({request.group}, kFencePatience, std::move(read));
 }
 
+// For a request that a lower tier serves.
+template <class Request>
+void pass_on(Bus& bus) {
+  bus.serve<detour::Asked<Request>>([&bus](NodeId /*from*/, const detour::Asked<Request>& asked, auto done) {
+    bus.ask(asked.to, asked.request, Duration(asked.timeout_us), std::move(done));
+  });
+}
+
 template <class Body>
 Done<Body> answer_sealed(Exchange& exchange, std::string_view subject) {
   return exchange.answer<Body>([subject](const Body& body) { return binary(seal_body(subject, encode(body))); });
@@ -191,7 +209,13 @@ void serve_backups(ApiParts& parts) {
   detour::serve<ReadResults>(parts.bus, [&parts](NodeId /*hop*/, ReadResults request, Done<results::DumpPage> done) {
     read_results(parts, std::move(request), std::move(done));
   });
-  parts.bus.serve<FenceGroup>([&parts](NodeId /*from*/, FenceGroup request, Done<Fenced> done) {
+  pass_on<replica::OpenSnapshot>(parts.bus);
+  pass_on<replica::ReadSnapshot>(parts.bus);
+  parts.bus.on<detour::Passed<replica::CloseSnapshot>>(
+      [&bus = parts.bus](NodeId /*from*/, const detour::Passed<replica::CloseSnapshot>& close) {
+        bus.send(close.to, close.message);
+      });
+  detour::serve<FenceGroup>(parts.bus, [&parts](NodeId /*hop*/, FenceGroup request, Done<Fenced> done) {
     parts.replicas.fence(
         {request.group}, kFencePatience,
         [&parts, group = request.group, done = std::move(done)](const std::vector<Fenced>& fences) mutable {
@@ -296,28 +320,31 @@ Result<> open_snapshot(ApiParts& parts, Exchange& exchange) {
   const Duration wait = std::chrono::seconds(std::min<std::uint64_t>(TH_TRY(exchange.number("wait_s")), 3600));
   const std::uint64_t backup = TH_TRY(exchange.number("backup"));
   auto done = answer_sealed<OpenedSnapshot>(exchange, "snapshot");
-  fence(parts, group, [&parts, group, backup, wait, done = std::move(done)](const Result<Fenced>& fenced) mutable {
-    if (!fenced) return done(std::unexpected(fenced.error()));
-    open_at(parts, fenced->hint.leader, {group, fenced->index, backup}, wait, std::move(done));
-  });
+  const Way way = way_to_snapshots(parts, group);
+  fence(parts, group, way,
+        [&parts, group, way, backup, wait, done = std::move(done)](const Result<LogIndex>& fenced) mutable {
+          if (!fenced) return done(std::unexpected(fenced.error()));
+          open_at(parts, way, {group, *fenced, backup}, wait, std::move(done));
+        });
   return {};
 }
 
 Result<> read_snapshot(ApiParts& parts, Exchange& exchange) {
-  const auto [node, handle] = TH_TRY(parse_snapshot(*parts.cluster.catalog(), exchange.parameters[0]));
+  const auto [way, handle] = TH_TRY(parse_snapshot(parts, exchange.parameters[0]));
   const replica::ReadSnapshot request{handle, static_cast<std::uint32_t>(TH_TRY(exchange.number("file"))),
                                       TH_TRY(exchange.number("offset"))};
-  parts.bus.ask(node, request, kAskTimeout, [respond = std::move(exchange.respond)](Result<Bytes> chunk) mutable {
-    respond(chunk ? binary(*std::move(chunk)) : problem(try_again(chunk.error()).error()));
-  });
+  detour::ask(parts.bus, way, request, kAskTimeout,
+              [respond = std::move(exchange.respond)](Result<Bytes> chunk) mutable {
+                respond(chunk ? binary(*std::move(chunk)) : problem(try_again(chunk.error()).error()));
+              });
   return {};
 }
 
 Result<> close_snapshot(ApiParts& parts, Exchange& exchange) {
-  const auto [node, handle] = TH_TRY(parse_snapshot(*parts.cluster.catalog(), exchange.parameters[0]));
+  const auto [way, handle] = TH_TRY(parse_snapshot(parts, exchange.parameters[0]));
   replica::CloseSnapshot request{handle};
   if (!exchange.query.empty()) request.bad_file = static_cast<std::uint32_t>(TH_TRY(exchange.number("bad_file")));
-  parts.bus.send(node, request);
+  detour::send(parts.bus, way, request);
   exchange.acknowledge()({});
   return {};
 }

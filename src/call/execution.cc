@@ -655,6 +655,9 @@ bool Execution::settle_from_store(PublishOutcome stored) {
   } else if (stored.error().code == Code::key_reused || stored.error().code == Code::expired ||
              stored.error().reason == kSuperseded) {
     finish(std::unexpected(std::move(stored).error()));
+  } else if (stored.error().reason == "pieces_dropped") {
+    // An erasure of another call took them. That spares a later attempt.
+    finish(fail(Code::unavailable, kSuperseded, "{}", stored.error().detail));
   } else {
     finish(fail(Code::unavailable, "result_store", "{}", stored.error().detail));
   }

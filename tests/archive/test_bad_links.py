@@ -229,7 +229,8 @@ def test_a_planned_switch_waits_for_a_running_primary_whose_link_stalls_after_th
     sites.near.is_up.clear()
     sites.far.request_delay_s = 0
     if sites.primary.request("POST", "/v1/tables/notes/rows", [note(1000)]).status != 200:
-        return sites.near.is_up.set()  # It was quicker, and has handed over.
+        sites.near.is_up.set()
+        pytest.skip("the primary had handed over before its link stalled")
     sites.notes.add(1000)
     eventually(lambda: sites.standby.status()["standby"]["trouble"] or has_ended(sites), "a long silence")
     assert "still runs" in sites.standby.status()["standby"]["trouble"]
