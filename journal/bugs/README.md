@@ -1215,5 +1215,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A call whose own node had died went on until its deadline](work-outlasts-a-dead-node.md)
 - [One lost answer could leave a node's calls without a coordinator](a-lost-probe-strands-calls.md)
 - [Compaction waited for a thread of the lowest priority](compaction-waits-for-a-step-of-sums.md)
+- [The largest requests at once took a node of 512 MiB past its memory](a-mix-takes-a-small-node-past-its-memory.md)
+- [A hand-over makes calls late if the hosts' files exceed their memory](a-cold-taker-makes-calls-late.md)
 - [A host that borrowed a leader became the last](a-borrower-adds-up-all-its-windows-again.md)
 - [The counts of cuts took up to 0.8 MB for each partition and table](counts-of-cuts-take-memory.md)

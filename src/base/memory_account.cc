@@ -42,7 +42,8 @@ Result<> MemoryAccount::admit(Holder* holder, std::uint64_t size_bytes, std::uin
                 work_bytes() / 1_MiB);
   }
   const std::uint64_t in_use = busy_ ? std::clamp(cached_.load(), cache_floor(), usual_caches()) : cache_floor();
-  if (take_within(size_bytes <= kSmallBytes ? usual_share() : less(share_, small_reserve() + in_use))) return {};
+  const std::uint64_t for_small = std::min(usual_share(), share_ + small_reserve());
+  if (take_within(size_bytes <= kSmallBytes ? for_small : less(share_, small_reserve() + in_use))) return {};
   if (holder != nullptr) {
     const std::uint64_t own = holder->held_bytes() + more_bytes;
     if (const std::uint64_t most = usual_share() - small_reserve(); own > most) {

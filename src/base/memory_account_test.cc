@@ -66,6 +66,15 @@ TEST_F(Memory, AStepThatCannotWaitDisplacesCachesAndHoldsUpOtherWork) {
   EXPECT_TRUE(MemoryAccount::Lease(account_).grow_to(16_MiB));
 }
 
+TEST_F(Memory, ManySmallLeasesMindTheRestOfTheProcess) {
+  other_ = 1_GiB;
+  review();
+  std::vector<MemoryAccount::Lease> leases;
+  while (leases.emplace_back(account_).grow_to(MemoryAccount::kSmallBytes)) review();
+  EXPECT_GT(account_.leased_bytes(), 512_MiB);
+  EXPECT_LE(other_ + cached_ + account_.leased_bytes(), 2_GiB);
+}
+
 TEST_F(Memory, WhatCanNeverFitIsNotWorthARetry) {
   EXPECT_EQ(MemoryAccount::Lease(account_).grow_to(1200_MiB).error().code, Code::budget);
   EXPECT_EQ(account_.leased_bytes(), 0);

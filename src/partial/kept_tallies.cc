@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/memory_account.h"
 #include "partial/held_tallies.h"
 #include "partial/merged.h"
 #include "partial/partial.h"
@@ -56,20 +57,29 @@ Result<Bytes> answer_to(std::span<const abi::TallyView> tallies, const std::vect
   disclosure::Reply reply;
   Bytes told;
   TallyWriter out(asks.size(), {&told});
+  MemoryAccount::Lease lease;
+  const auto tell = [&](const abi::TallyView& tally, const TallyRows& rows) -> Result<> {
+    TH_TRY(lease.cover(told.size() + rows.size() * reply.rests.back().bytes_per_key));
+    write_rows(out, tally, rows);
+    return {};
+  };
   for (const disclosure::Ask& ask : asks) {
     if (ask.tally >= tallies.size() || tallies[ask.tally].header.ranking == abi::Ranking::none) return bad_question();
     const abi::TallyView& tally = tallies[ask.tally];
     disclosure::Rest& rest = reply.rests.emplace_back(ask.tally, 0, abi::Wide{}, bytes_per_key(tally));
     if (tally.header.ranking == abi::Ranking::local) {
-      write_rows(out, tally, best_rows(tally, tally.header.keep));
+      TH_TRY(tell(tally, best_rows(tally, tally.header.keep)));
       continue;
     }
     const TallyRows named = TH_TRY(names_in(ask, tally)).find(tally).rows;
     const auto select = [&](auto score) { return select_asked(tally, ask, named, score, rest); };
-    write_rows(out, tally, tally.columns[0].values.visit(select));
+    TH_TRY(tell(tally, tally.columns[0].values.visit(select)));
   }
   reply.partial = told;
-  return encode(reply);
+  Bytes bytes;
+  bytes.reserve(told.size() + asks.size() * 2 * sizeof(disclosure::Rest) + sizeof reply);
+  abi::Writer(bytes).put(reply);
+  return bytes;
 }
 
 }  // namespace

@@ -68,6 +68,7 @@ class Trial {
         gateways_(shape.gateways),
         seed_(shape.seed),
         subrequest_(shape.subrequest),
+        cold_partition_(shape.cold_partition),
         stage_(shape.seed, {.nodes = shape.hosts + gateways_,
                             .gateways = gateways_,
                             .partitions = (shape.is_fleet ? kPartitionsOnAFleetsHost : kPartitionsAHost) * shape.hosts,
@@ -103,7 +104,7 @@ class Trial {
 
   Result<LoadOutcome> run() {
     if (!set_up()) return fail(Code::failed, "violation", "{}", bed_.verdict().violation());
-    if (subrequest_ > 0us) machines_.emplace(bed_, hosts(), subrequest_, seed_);
+    if (subrequest_ > 0us) machines_.emplace(bed_, hosts(), subrequest_, cold_partition_, seed_);
     bed_.net().conditions = {.least_delay = 500us, .most_delay = load_.fault == LoadFault::long_tail ? 15ms : 1500us};
     begin_ = end_ = world_.elapsed() + kCalm;
     arrive(load_.calm, world_.elapsed(), begin_, Kind::measured);
@@ -196,6 +197,8 @@ class Trial {
     const NodeId host = bed_.leader(group_of(PartitionId(0)));
     const NodeId gateway(1);
     if (load_.fault == LoadFault::host_killed) bed_.host(host).crash();
+    if (const GroupId group = group_of(PartitionId(0)); load_.fault == LoadFault::hand_over)
+      bed_.node(host)->replicas().transfer(group, bed_.voters(group).back());
     if (load_.fault == LoadFault::rolling_restart) restart_from(hosts().front());
     for (Duration at = 1s; load_.fault == LoadFault::host_erratic && begin_ + at < end_; at += 2s) {
       world_.after(at, [this, host] { bed_.host(host).set_cpu_share(1.0 / 3); });
@@ -325,6 +328,7 @@ class Trial {
   const std::uint32_t gateways_;
   const std::uint64_t seed_;
   const Duration subrequest_;
+  const Duration cold_partition_;
   fake::Random call_dice_{3 * seed_};
   fake::Random spell_dice_{3 * seed_ + 1};
   fake::Random stop_dice_{3 * seed_ + 2};

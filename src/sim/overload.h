@@ -22,12 +22,14 @@ struct LoadShape {
   bool is_fleet = false;
   // If not zero, a fleet runs on SharedMachines, and a subrequest takes this much CPU.
   Duration subrequest{};
+  Duration cold_partition{};  // See SharedMachines.
 };
 
 enum class LoadFault : std::uint8_t {
   none,
   host_killed,
   host_paused,
+  hand_over,        // Of one partition, to a follower.
   rolling_restart,  // Each host in turn is stopped on request, and the next once it is ready again.
   host_erratic,     // Its scans get a third of their time in every other second.
   theft,            // See sim/theft.h.

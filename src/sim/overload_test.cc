@@ -98,6 +98,17 @@ TEST_F(Fleet, StillMissesCallsWhileSixHostsRestartInTurn) {
   EXPECT_GT(missed, 0U);
 }
 
+// A known issue, so this fails once no call is missed: journal/bugs/a-cold-taker-makes-calls-late.md.
+TEST_F(Fleet, StillMissesCallsAfterAHandOverToAColdFollower) {
+  const Load load{.calm = 200, .phases = {{200, 5s}}, .fault = LoadFault::hand_over};
+  LoadShape shape{.hosts = 6, .is_fleet = true, .subrequest = 1000us};
+  const LoadOutcome warm = offer(shape, load).value();
+  ASSERT_EQ(warm.missed(), 0U) << describe(warm, 400);
+  ASSERT_GT(warm.elections, 0U);
+  shape.cold_partition = 2s;
+  EXPECT_GT(offer(shape, load).value().missed(), 0U);
+}
+
 class ManyDoors : public Overload {};
 
 TEST_F(ManyDoors, DoNotMultiplyTheRetriesOfAStorm) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/contains.h"
 #include "fake/cpu.h"
 #include "sandbox/meter.h"
 
@@ -26,8 +27,9 @@ double slowness_at(double rank) {
 
 }  // namespace
 
-SharedMachines::SharedMachines(Testbed& bed, const std::vector<NodeId>& hosts, Duration subrequest, std::uint64_t seed)
-    : bed_(bed), subrequest_(subrequest) {
+SharedMachines::SharedMachines(Testbed& bed, const std::vector<NodeId>& hosts, Duration subrequest,
+                               Duration cold_partition, std::uint64_t seed)
+    : bed_(bed), subrequest_(subrequest), cold_partition_(cold_partition) {
   std::vector<NodeId> quickest_first = hosts;
   fake::Random(seed).shuffle(quickest_first);
   for (const NodeId host : quickest_first) {
@@ -53,13 +55,16 @@ void SharedMachines::update_price(NodeId host, Machine& machine) {
   if (node == nullptr) return;
   std::vector<GroupId> led;
   double sum = 0;
+  int taken = 0;
   for (const GroupId group : node->replicas().groups()) {
     if (kind_of(group) != GroupKind::partition || !node->replicas().leads(group)) continue;
     led.push_back(group);
-    sum += node->cluster().catalog()->prefers(group, host) ? 1 : kAwayPrice;
+    const bool is_home = node->cluster().catalog()->prefers(group, host);
+    sum += is_home ? 1 : kAwayPrice;
+    taken += !is_home && machine.led && !contains(*machine.led, group) ? 1 : 0;
   }
   if (sum > 0) machine.price = sum / static_cast<double>(led.size());
-  if (machine.led && *machine.led != led) machine.owed = kPriceOfAChange * std::ssize(led);
+  if (machine.led && *machine.led != led) machine.owed = kPriceOfAChange * std::ssize(led) + cold_partition_ * taken;
   machine.led = std::move(led);
 }
 

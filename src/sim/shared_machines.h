@@ -13,8 +13,10 @@ namespace th::sim {
 // It charges the simulator's subrequests for as long as it lives, so there is one at a time.
 class SharedMachines {
  public:
-  // `subrequest` is the CPU of one over four partitions, on the median machine.
-  SharedMachines(Testbed& bed, const std::vector<NodeId>& hosts, Duration subrequest, std::uint64_t seed);
+  // `subrequest` is the CPU of one over four partitions, on the median machine. A host also pays `cold_partition` for
+  // each that it takes from another, as it does if their files exceed its memory.
+  SharedMachines(Testbed& bed, const std::vector<NodeId>& hosts, Duration subrequest, Duration cold_partition,
+                 std::uint64_t seed);
   SharedMachines(const SharedMachines&) = delete;
   ~SharedMachines();
 
@@ -34,6 +36,7 @@ class SharedMachines {
 
   Testbed& bed_;
   const Duration subrequest_;
+  const Duration cold_partition_;
   std::map<NodeId, Machine> machines_;
 };
 

@@ -41,7 +41,7 @@ def test_unfinished_requests_leave_a_node_within_its_memory(start_cluster: Start
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     cluster = start_cluster(nodes=1, replicas=1, partitions=1, memory_mib=256, limits={"slow_client_grace": "10min"})
-    url = urlsplit(cluster.url(1))
+    url, before_mib = urlsplit(cluster.url(1)), cluster.peak_mib(1)
     head = b"POST /v1/query HTTP/1.1\r\nHost: a\r\nContent-Length: 16384\r\nCookie: " + b"a" * 32_000 + b"\r\n\r\n"
     with contextlib.ExitStack() as clients:
         for _ in range(min(5000, most_files // 2)):
@@ -51,4 +51,4 @@ def test_unfinished_requests_leave_a_node_within_its_memory(start_cluster: Start
         with contextlib.suppress(OSError):
             cluster.request("GET", "/healthz")  # It is accepted after all of those.
     eventually(lambda: cluster.request("GET", "/healthz").status == 200, "a free connection")
-    assert os.environ.get("TALLYHOST_SANITIZED") or cluster.peak_mib(1) <= 256
+    assert os.environ.get("TALLYHOST_SANITIZED") or cluster.peak_mib(1) <= min(before_mib + 64, 256)

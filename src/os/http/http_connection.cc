@@ -2,8 +2,10 @@
 
 #include <poll.h>
 
+#include "base/memory_account.h"
 #include "os/http/response_writer.h"
 #include "os/net/sockets.h"
+#include "os/process/memory_watch.h"
 #include "pgwire/messages.h"
 
 namespace th {
@@ -19,12 +21,19 @@ constexpr Duration kSoundingGap = 20ms;
 // Every response begins so.
 constexpr std::string_view kSounding = "HTTP/";
 
+// A request up to this size is taken even by a node that is short of memory.
+constexpr std::uint64_t kTinyRequestBytes = 8_KiB;
+constexpr std::uint64_t kLeastUnfinishedBytes = 16_MiB;
+// Its rows, and their entries in the log.
+constexpr std::uint64_t kCopiesOfABody = 2;
+
 }  // namespace
 
 HttpConnection::HttpConnection(Home& home, std::unique_ptr<Stream> stream, Quota::Share seat)
     : home_(home),
       stream_(std::move(stream)),
       seat_(std::move(seat)),
+      unfinished_share_(home.unfinished_bytes),
       body_share_(home.body_bytes),
       answer_share_(home.answer_bytes),
       timer_(home.loop) {}
@@ -85,12 +94,18 @@ std::size_t HttpConnection::on_input(std::string_view bytes) {
     parser_.emplace(home_.limits);
     screened_ = head_only_ = false;
     most_body_bytes_ = kSmallBodyBytes;
+    request_bytes_ = 0;
     read_at_ = Instant::min();
     waited_ = 0us;
     watch_rate(0);
   }
   count_wait();
-  const Result<std::size_t> used = read_request(bytes);
+  Result<std::size_t> used = read_request(bytes);
+  if (used) {
+    request_bytes_ += *used;
+    if (Result<> room = make_room(request_bytes_ + (parser_->has_head() ? 0 : bytes.size() - *used)); !room)
+      used = std::unexpected(std::move(room).error());
+  }
   if (!used) {
     refuse(used.error());
     return bytes.size();
@@ -135,6 +150,19 @@ Result<std::size_t> HttpConnection::read_request(std::string_view bytes) {
     return fail(Code::too_large, "body_bytes", "the body may have {} bytes", most_body_bytes_);
   TH_TRY(reserve_body(parser_->request().body.size()));
   return used;
+}
+
+// Were every connection to hold the largest head and a small body, they would take half of the node's memory.
+Result<> HttpConnection::make_room(std::uint64_t request_bytes) {
+  if (request_bytes <= kTinyRequestBytes) return {};
+  if (is_short_of_memory(kCopiesOfABody * request_bytes))
+    return fail(Code::unavailable, kNoMemory, "running calls hold this node's memory");
+  const Limits& limits = home_.limits;
+  const std::uint64_t room = std::max(limits.http_connections * kSmallBodyBytes, kLeastUnfinishedBytes);
+  if (parser_->done() ||
+      unfinished_share_.grow_to(std::min(request_bytes, limits.header_bytes + kSmallBodyBytes), room))
+    return {};
+  return fail(Code::unavailable, "overloaded", "this node has too many unfinished requests");
 }
 
 // The largest bodies may take only three quarters of the room, so that loads cannot shut out calls.
@@ -234,6 +262,7 @@ void HttpConnection::dispatch() {
   request.crowds_node = std::exchange(is_new_, false) && is_crowded();
   if (input_ended_) sound();
   parser_.reset();
+  unfinished_share_.release();
   // The body counts until its answer, even if the client has gone.
   auto respond = [this, self = shared_from_this(), share = std::move(body_share_)](HttpResponse response) mutable {
     share.release();
@@ -264,7 +293,7 @@ bool HttpConnection::reserve_answer(std::uint64_t size_bytes) {
   const std::uint64_t room = home_.limits.bodies_in_flight_bytes / 2;
   const std::uint64_t limit = size_bytes > home_.limits.call_body_bytes ? room - room / 4 : room;
   return head_only_ || size_bytes <= kSmallAnswerBytes ||
-         answer_share_.grow_to(size_bytes, std::max(limit, size_bytes));
+         answer_share_.grow_to(size_bytes, is_short_of_memory() ? size_bytes : std::max(limit, size_bytes));
 }
 
 void HttpConnection::respond(HttpResponse response) {
@@ -276,6 +305,7 @@ void HttpConnection::respond(HttpResponse response) {
   given_up_.reset();
   timer_.cancel();
   parser_.reset();
+  unfinished_share_.release();
   body_share_.release();
   state_ = State::writing;
   Bytes head = response_head(response, keep_alive_);
@@ -343,6 +373,7 @@ void HttpConnection::close() {
   home_.loop.at_end_of_turn([this, self = shared_from_this()] {
     stream_.reset();
     parser_.reset();
+    unfinished_share_.release();
     body_share_.release();
     answer_share_.release();
     unsent_.reset();

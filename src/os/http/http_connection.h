@@ -24,6 +24,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
     Metrics& metrics;
     Intake& intake;
     const Quota& seats;
+    Quota& unfinished_bytes;
     Quota& body_bytes;
     Quota& answer_bytes;
     Quota& unsent_answers;
@@ -54,6 +55,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
 
   void hand_over(HandOver to_postgres);
   Result<std::size_t> read_request(std::string_view bytes);
+  Result<> make_room(std::uint64_t request_bytes);
   Result<> reserve_body(std::uint64_t size_bytes);
   void count_wait();
   void screen();
@@ -76,6 +78,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Home& home_;
   std::unique_ptr<Stream> stream_;
   Quota::Share seat_;
+  Quota::Share unfinished_share_;
   Quota::Share body_share_;
   Quota::Share answer_share_;
   std::optional<Quota::Share> unsent_;
@@ -94,6 +97,7 @@ class HttpConnection final : Stream::Owner, public std::enable_shared_from_this<
   Duration waited_{0};  // For how long its bytes may have lain unread. A slow client does not add to this.
   bool screened_ = false;
   std::uint64_t most_body_bytes_ = 0;
+  std::uint64_t request_bytes_ = 0;
   std::shared_ptr<std::atomic<bool>> given_up_;  // While the handler has it.
   bool sounded_ = false;                         // The start of the response has been sent.
   bool head_only_ = false;

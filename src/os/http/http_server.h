@@ -38,6 +38,7 @@ class HttpServer {
   Metrics& metrics_;
   Intake intake_;
   Quota connections_;
+  Quota unfinished_bytes_;
   Quota body_bytes_;
   Quota answer_bytes_;
   Quota unsent_answers_;

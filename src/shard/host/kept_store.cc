@@ -12,8 +12,8 @@ namespace {
 
 // Trying the direct link again costs a call half of its time, and a detour only some of the coordinator's bandwidth.
 constexpr Duration kDetourLasts = 1min;
-// A slice of a shuffle takes up to about an eighth of this.
-constexpr std::uint64_t kMemoryForASlice = 512_MiB;
+// A slice of a shuffle takes up to about an eighth of this, and so do the copies of a large answer.
+constexpr std::uint64_t kMemoryForAStep = 512_MiB;
 // The answers, their merge, and what is written of that.
 constexpr std::uint64_t kCopiesOfASlice = 4;
 // A plan sends a host fewer orders than this, so smaller tallies cannot fill the store by themselves.
@@ -45,10 +45,19 @@ Result<KeptId> KeptStore::keep(std::shared_ptr<const KeptTallies> tallies, Origi
   auto answer = [this, tallies](Bytes question, Done<Bytes> done) {
     MemoryAccount::Lease lease;  // A question may bring a whole table of labels.
     if (Result<> room = lease.adopt(question.size()); !room) return done(std::unexpected(std::move(room).error()));
-    offload(
-        env_, Pool::request,
-        [tallies, question = std::move(question), lease = std::move(lease)] { return tallies->answer(question); },
-        std::move(done));
+    auto work = [tallies, question = std::move(question), lease = std::move(lease)] {
+      return tallies->answer(question);
+    };
+    if (tallies->size_bytes() <= MemoryAccount::kSmallBytes)
+      return offload(env_, Pool::request, std::move(work), std::move(done));
+    large_answers_.waiting.emplace_back([this, work = std::move(work), done = std::move(done)]() mutable {
+      offload(env_, Pool::request, std::move(work), [this, done = std::move(done)](Result<Bytes> bytes) mutable {
+        done(std::move(bytes));
+        --large_answers_.running;
+        large_answers_.start_next(env_.loop);
+      });
+    });
+    large_answers_.start_next(env_.loop);
   };
   return keep({tallies->size_bytes(), std::move(answer), nullptr, std::move(origin)}, owner, deadline);
 }
@@ -123,15 +132,19 @@ void KeptStore::answer(NodeId asker, Question question, Done<Bytes> done) {
   start_slices(shuffle);
 }
 
+void KeptStore::Line::start_next(Loop& loop) {
+  const std::uint64_t places = std::max<std::uint64_t>(MemoryAccount::of_process().bound_bytes() / kMemoryForAStep, 1);
+  for (; !waiting.empty() && running < places; waiting.pop_front()) {
+    ++running;
+    loop.post(std::move(waiting.front()));
+  }
+}
+
 // All slices together hold every tally several times over. Each call has its own line, as a slice may wait for a host.
 void KeptStore::start_slices(ShuffleId id) {
-  const std::uint64_t places = std::max<std::uint64_t>(MemoryAccount::of_process().bound_bytes() / kMemoryForASlice, 1);
-  Shuffle& shuffle = shuffles_.at(id);
-  for (; !shuffle.waiting.empty() && shuffle.running < places; shuffle.waiting.pop_front()) {
-    ++shuffle.running;
-    env_.loop.post(std::move(shuffle.waiting.front()));
-  }
-  if (shuffle.running == 0) shuffles_.erase(id);
+  Line& line = shuffles_.at(id);
+  line.start_next(env_.loop);
+  if (line.running == 0) shuffles_.erase(id);
 }
 
 void KeptStore::answer_locally(KeptId id, Bytes question, Done<Bytes> done) {

@@ -47,7 +47,10 @@ class KeptStore {
   };
 
   using ShuffleId = std::pair<NodeId, KeptId>;  // Its first source.
-  struct Shuffle {
+  // Of steps that each take much memory for a moment.
+  struct Line {
+    void start_next(Loop& loop);
+
     std::uint64_t running = 0;
     std::deque<Task> waiting;
   };
@@ -64,7 +67,8 @@ class KeptStore {
   std::map<KeptId, Kept> kept_;
   std::uint64_t kept_bytes_ = 0;
   std::uint64_t relayed_bytes_ = 0;  // Of those.
-  std::map<ShuffleId, Shuffle> shuffles_;
+  std::map<ShuffleId, Line> shuffles_;
+  Line large_answers_;
   std::map<NodeId, Instant> cut_until_;  // Of hosts that failed to give a slice directly.
 };
 

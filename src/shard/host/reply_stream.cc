@@ -21,8 +21,13 @@ Result<> ReplyStream::send(const Replies& replies, Instant deadline) {
     return fail(Code::unavailable, "overloaded", "node {} has too many partials waiting to be sent", env_.self);
   }
   TH_PROBE("replies_in_pieces");
-  Waiting next{++last_serial_, encode(replies), deadline, MemoryAccount::Lease()};
-  TH_TRY(next.lease.adopt(next.bytes.size()));
+  std::size_t most_bytes = ReplyPiece::kMostBytes;  // For all but the partials.
+  for (const Report& report : replies.reports) most_bytes += report.partial ? report.partial->size() : 0;
+  for (const Answer& answer : replies.answers) most_bytes += answer.bytes ? answer.bytes->size() : 0;
+  Waiting next{++last_serial_, {}, deadline, MemoryAccount::Lease()};
+  TH_TRY(next.lease.adopt(most_bytes));
+  next.bytes.reserve(most_bytes);  // Otherwise its last byte would have it copied into twice the room.
+  abi::Writer(next.bytes).put(replies);
   waiting_bytes_ += next.bytes.size();
   waiting_.push_back(std::move(next));
   send_pieces();
