@@ -387,6 +387,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A followed float loses digits](followed-float-loses-digits.md)
 - [A new column stopped a folder's follower](followed-folder-new-column.md)
 - [A follower stored half of a value after a pause](followed-half-line.md)
+- [After a new column type, a follower crashed its PostgreSQL again and again](follower-crashes-its-source.md)
 - [A follower dropped a tie, and only its log said so](follower-drops-a-tie.md)
 - [A running follower ignored a new `version_by`](follower-ignores-a-new-version-column.md)
 - [The advice after a grown fork lets its follower rescue it, and the sound catalog is lost](follower-of-a-fork-rescues-it.md)

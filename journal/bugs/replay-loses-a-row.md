@@ -8,7 +8,7 @@
 
 **Cause:** A row's events were ordered by their LSNs, and a repeat of the last did not count as a repeat.
 
-**Fix:** A seen event is passed over if it is the row's last, or if that surely came later: it was new while no message of the topic was missing, or both its LSN and its commit are later. Any change without an LSN, and a truncation, ends what is known of a row. A start takes all earlier messages for applied.
+**Fix:** A seen event is passed over if it is the row's last, or if that surely came later: it was new while no message of the topic was missing, or both its LSN and its commit are later. Any change without an LSN, and a truncation, ends what is known of a row. A move is passed over only if it is a repeat for both rows. A start takes all earlier messages for applied, since nothing says which repeats the last follower knew. So a restart amid a replay applies the rest again: `test_nor_does_a_replay_with_a_restart_in_it` is expected to fail.
 
 **Test:** `test_a_replay_loses_no_row_whose_last_change_was_logged_first`, `test_a_replay_brings_no_erased_row_back`, `test_a_replay_fills_a_truncated_table_again`, and the seeded `Replays.EachRowEndsWithItsLastEvent`.
 

@@ -22,6 +22,8 @@ A mirror whose source keeps changing an erased row stops until the row is delete
 
 To erase the backlog's keys in every copy doubled its work where nobody had deleted a row, which `test_a_copy_makes_way_for_the_next_step_of_a_migration` showed.
 
+To skip all commits up to the witness missed a transaction that had been read and dropped. They are skipped only if a partition is ahead of the record.
+
 To let a changed Delta row in, as PostgreSQL's log does, was rejected: a nightly overwrite with a column for its time would bring every erased person back. So the expected failure that asked for that row now asks for a stop.
 
 **What is left:** After a lost slot, or a change in a detached partition, PostgreSQL has neither a log nor the old rows, and the key stays out until `--copy-again`. To stop whenever such a copy leaves a row out would stop each `VACUUM FULL` without a spare slot. `test_a_change_that_no_log_has_lets_its_row_in` is expected to fail.

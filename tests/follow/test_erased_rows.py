@@ -11,7 +11,7 @@ from deltalake import DeltaTable, write_deltalake
 from exports import table_rows
 from fees import alter
 from harness import Cluster
-from pairs import NOTED, PARTITIONED, Pair, migrated_unwatched
+from pairs import NOTED, PARTITIONED, PLAIN, Pair, migrated_unwatched
 from pairs import server as server
 from servers import Follower, Postgres, catches_up, following
 from small_tables import create, create_with, refusal
@@ -284,3 +284,13 @@ def test_a_cleaned_log_leaves_out_the_row_of_an_untouched_file(cluster: Cluster,
         (tmp_path / "_delta_log" / f"{version:020}.json").unlink()
     cluster.cli("load", table, tmp_path)
     assert ids(cluster, table) == [1]
+
+
+def test_a_change_that_was_read_and_not_stored_lets_its_row_in(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "")
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 1, "id": 6}]).ok()
+    pair.run("begin; update $ set step = 2 where id = 6; insert into $ values (7, 1, null); commit")
+    assert "--rejects" in pair.refusal()
+    pair.run("alter table $ alter step type bigint using coalesce(step, 0)")
+    with pair.follow() as follower:
+        assert after(pair, follower, "") == [1, 6, 7]

@@ -71,6 +71,28 @@ def test_a_replay_brings_no_erased_row_back(cluster: Cluster, broker: Broker) ->
         erase(cluster, topic.table, KEY["account"])
 
 
+def test_nor_does_a_replayed_move(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    move = {**event(2, 20), "before": {**KEY, "account": 8, "step": 1}}
+    for steps in [2], []:
+        topic.log.add(move, KEY)
+        assert topic.read() == steps
+        erase(cluster, topic.table, KEY["account"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start takes the earlier repeats for applied")
+def test_nor_does_a_replay_with_a_restart_in_it(cluster: Cluster, broker: Broker) -> None:
+    topic = Topic(cluster, broker, MOVING)
+    events = [event(1, 10, "c"), event(2, 20)]
+    for message in events:
+        topic.log.add(message, KEY)
+    topic.read()
+    erase(cluster, topic.table, KEY["account"])
+    for message in events:
+        topic.log.add(message, KEY)
+        assert topic.read() == []
+
+
 def test_a_replay_fills_a_truncated_table_again(cluster: Cluster, broker: Broker) -> None:
     topic = Topic(cluster, broker, MOVING)
     for message in 2 * [{"op": "t", "source": {"lsn": 5}}, event(1, 10, "c")]:

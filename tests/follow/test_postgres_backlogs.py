@@ -289,6 +289,17 @@ def test_a_change_that_only_looks_harmful_stops_nothing(cluster: Cluster, server
         assert pair.catches_up(follower), follower.said()
 
 
+def test_a_new_type_after_an_unread_row_does_not_crash_the_server(cluster: Cluster, server: Postgres) -> None:
+    definition = PARTITIONED.replace("other int", "other bigint")
+    backlog = "insert into $ values (2, 1, 1, 'a', 1); alter table $ alter other type numeric(12, 0)"
+    pair = migrated_unwatched(cluster, server, definition, backlog)
+    pair.source = f"(select id, account, step, note from {pair.name})"
+    with pair.follow() as follower:
+        follower.until(lambda: "Following" in follower.said() or "Trying again" in follower.said())
+        assert "Trying again" not in follower.said()
+        pair.check_copied(follower)
+
+
 def test_a_table_may_be_hashed_by_a_domain(cluster: Cluster, server: Postgres) -> None:
     definition = f"""create domain $_id as int; {PLAIN.replace("(id int", "(id $_id")} partition by hash (id);
         create table $_0 partition of $ for values with (modulus 2, remainder 0);

@@ -87,6 +87,10 @@ class Follower {
 
   // For a feed with one lane: the end of a batch that some of its partitions have and others lack. It changes nothing.
   Result<std::optional<FeedPosition>> find_cut_batch();
+  // Whether a partition has changes beyond state().
+  Result<bool> is_behind_partitions() {
+    return table_.is_ahead_of(client_, {.name = name_, .ticket = ticket_, .feed = state_});
+  }
   // If there is one, all partitions refuse reads until a follower gets beyond it. False if there is none.
   Result<bool> hide_cut_batch();
 

@@ -150,8 +150,10 @@ Result<> TopicSession::take(const Message& message) {
   if (step == reject_and_store)
     TH_TRY(sink_.reject(lane, position, std::move(fault), std::string(message.value.value_or(message.key))));
   TH_TRY(check_lanes(message, changes));
-  // A move is never passed over, since only one of its two rows may have gone on.
-  if (!event || changes.size() != 1 || !replays_.is_repeat(hash_of_key(changes.front().row), *event)) {
+  const auto is_repeat = [&](const JsonEvents::Change& change) {
+    return event && replays_.is_repeat(hash_of_key(change.row), *event);
+  };
+  if (!std::ranges::all_of(changes, is_repeat)) {
     remember(event, changes);
     TH_TRY(add(message, changes));
   }

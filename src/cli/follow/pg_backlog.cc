@@ -74,9 +74,8 @@ class BacklogReader {
     return false;
   }
 
-  // The table may have had the changes up to the witness, and a client may have deleted their rows since.
   Result<bool> take(const pg::Change& change) {
-    if (change.relation != table_ || !erases_ || commit_ < backlog_.mirror.witness.least_log_end()) return false;
+    if (change.relation != table_ || !erases_ || commit_ < backlog_.first_unstored) return false;
     if (change.before) TH_TRY(erase(*change.before, std::nullopt));
     if (change.after) TH_TRY(erase(*change.after, change.before));
     return false;

@@ -8,6 +8,7 @@ namespace th::follow {
 struct PgBacklog {
   const PgMirror& mirror;
   Lsn position = 0;
+  Lsn first_unstored = 0;  // The table may have had earlier commits, and a client may have deleted their rows since.
   Lsn snapshot = 0;
   bool may_truncate = false;
 };

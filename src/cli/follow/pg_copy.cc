@@ -35,8 +35,13 @@ Result<PgColumns> check_source(const PgLook& look, const Schema& schema, const R
 // One try, into one stage.
 class Copy {
  public:
-  Copy(Follower& stage, const PgSession& session, const PgMirror* earlier, Lsn position)
-      : stage_(stage), session_(session), connection_(session.connection), earlier_(earlier), position_(position) {}
+  Copy(Follower& stage, const PgSession& session, const PgMirror* earlier, Lsn position, Lsn first_unstored)
+      : stage_(stage),
+        session_(session),
+        connection_(session.connection),
+        earlier_(earlier),
+        position_(position),
+        first_unstored_(first_unstored) {}
 
   Result<> fill(PgFeed feed, const std::string& publication, const PgNumbers& bound, bool is_first) {
     mirror_.slot = session_.slots.name_for(stage_.table().id().value);
@@ -82,8 +87,8 @@ class Copy {
 
   Result<PgChanged> pass_backlog(const PgColumns& columns) {
     const bool has_other_file = mirror_.catalog.files_hash != earlier_->catalog.files_hash;
-    return let_in_changed_rows(stage_, session_, {*earlier_, position_, mirror_.witness.commit, has_other_file},
-                               columns);
+    return let_in_changed_rows(
+        stage_, session_, {*earlier_, position_, first_unstored_, mirror_.witness.commit, has_other_file}, columns);
   }
 
   // Ends that transaction.
@@ -98,7 +103,7 @@ class Copy {
     }
     if (pruning) TH_TRY(pruning->count_new_parts(stage_.options().place));
     std::ignore = TH_TRY(connection_.run("COMMIT"));
-    return pruning ? pruning->compare(mirror_.count) : Result<>();
+    return pruning ? pruning->compare(stage_.options().place, mirror_.count) : Result<>();
   }
 
   // COPY goes by the present catalog, to which a table that was written anew since the snapshot looks empty. So the
@@ -151,7 +156,8 @@ class Copy {
   const PgSession& session_;
   PgConnection& connection_;
   const PgMirror* earlier_;
-  Lsn position_;  // Of that.
+  Lsn position_;  // Of that, like the next.
+  Lsn first_unstored_;
   PgMirror mirror_;
 };
 
@@ -217,7 +223,11 @@ Result<> copy_table(Follower& follower, const PgSession& session, const PgFeed& 
   }
   const Lsn position = earlier != nullptr ? follower.state().positions.at(0).major : 0;
   const bool is_first = TH_TRY(is_first_copy(follower));
-  const Result<> filled = Copy(stage, session, earlier, position).fill(feed, publication, bound, is_first);
+  const bool is_behind =
+      earlier != nullptr && !earlier->is_whole_at(position) && TH_TRY(follower.is_behind_partitions());
+  const Lsn first_unstored = is_behind ? earlier->witness.least_log_end() : position;
+  const Result<> filled =
+      Copy(stage, session, earlier, position, first_unstored).fill(feed, publication, bound, is_first);
   if (filled) return follower.swap(std::move(stage));
   if (!filled.error().retryable()) std::ignore = drop_try(follower, feed, session.table.id);
   if (earlier != nullptr && has_lost_partition(earlier->catalog, look) &&

@@ -31,7 +31,7 @@ Result<> PgPruningCheck::count_new_parts(const std::string& url) {
   return {};
 }
 
-Result<> PgPruningCheck::compare(PgRowCount copied) {
+Result<> PgPruningCheck::compare(const std::string& url, PgRowCount copied) {
   const PgLook now = TH_TRY(TH_TRY(PgCatalog::open(session_.connection, session_.table, earlier_.publication)).look());
   if (checksum(now.publication) != earlier_.catalog.publication_hash) return in_doubt("its publication has changed");
   PgRowCount logged = earlier_.count;
@@ -46,14 +46,16 @@ Result<> PgPruningCheck::compare(PgRowCount copied) {
     if (change == nullptr || !std::exchange(is_of_no_part, false) || change->relation != look_.table) return {};
     return partition_gone(look_);
   };
+  PgConnection reader = TH_TRY(PgConnection::open(url));
   TH_TRY(read_log_again(
-      session_.connection, earlier_, position_,
+      reader, earlier_, position_,
       [&](const pg::Message& message) -> Result<bool> {
         if (!has_lost_partition_) TH_TRY(check_part(message));
         if (new_parts_) TH_TRY(or_doubt(new_parts_->take(message)));
         return counter.take(message) >= copied.through;
       },
       [this](std::string_view cause) { return in_doubt(cause); }));
+  std::ignore = TH_TRY(session_.connection.run("SELECT"));  // So both have reached one run of the server.
   if (!new_parts_) return judge_rows(earlier_.catalog, look_, {logged.sum, copied.sum});
   TH_TRY(or_doubt(new_parts_->finish()));
   return judge_rows(earlier_.catalog, look_,

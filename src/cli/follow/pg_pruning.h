@@ -17,8 +17,8 @@ class PgPruningCheck {
   Result<> check_log_is_kept() const;
   // Within the copy's transaction.
   Result<> count_new_parts(const std::string& url);
-  // After that. The connection is of no more use then.
-  Result<> compare(PgRowCount copied);
+  // After that.
+  Result<> compare(const std::string& url, PgRowCount copied);
 
  private:
   std::unexpected<Error> in_doubt(std::string_view cause) const;

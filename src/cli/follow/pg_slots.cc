@@ -39,7 +39,7 @@ Result<> check_no_other_cluster(Follower& follower, PgConnection& connection, st
 // follower that was paused ends no connection of its successor.
 Result<PgSlots> PgSlots::claim(Follower& follower, PgConnection& connection, std::uint64_t feed) {
   TH_TRY(check_no_other_cluster(follower, connection, feed));
-  PgSlots slots(connection, slot_prefix_of(feed));
+  PgSlots slots(connection, follower.options().place, slot_prefix_of(feed));
   const std::uint64_t high = feed >> 33U;
   const std::uint64_t low = feed & INT32_MAX;
   const std::string others = fmt::format(
@@ -85,8 +85,11 @@ Result<std::vector<std::string>> PgSlots::drop_publications(const std::string& k
                                                             Duration patience) const {
   const Clock::time_point end = Clock::now() + patience;
   std::vector<std::string> left;
-  for (const auto& row : TH_TRY(list("pubname", "pg_publication", kept)))
-    if (!TH_TRY(drop_publication(*connection_, row.at(0), table, end))) left.push_back(row.at(0));
+  for (const auto& row : TH_TRY(list("pubname", "pg_publication", kept))) {
+    // That opens its table. See start_replication().
+    PgConnection other = TH_TRY(PgConnection::open(url_, PgConnection::Use::only_sql));
+    if (!TH_TRY(drop_publication(other, row.at(0), table, end))) left.push_back(row.at(0));
+  }
   return left;
 }
 

@@ -27,17 +27,20 @@ class PgSlots {
   Result<> drop_all(std::uint32_t table) const;
 
  private:
-  PgSlots(PgConnection& connection, std::string prefix) : connection_(&connection), prefix_(std::move(prefix)) {}
+  PgSlots(PgConnection& connection, std::string url, std::string prefix)
+      : connection_(&connection), url_(std::move(url)), prefix_(std::move(prefix)) {}
   Result<PgConnection::Rows> list(std::string_view column, std::string_view from, const std::string& kept) const;
   // Gives those that stay.
   Result<std::vector<std::string>> drop_publications(const std::string& kept, std::uint32_t table,
                                                      Duration patience) const;
 
   PgConnection* connection_;
+  std::string url_;
   std::string prefix_;
 };
 
-// From then on, the connection gives the transactions whose commits start at `from` or later.
+// From then on, the connection gives the transactions whose commits start at `from` or later. It must never have
+// opened a published table: the server would decode old rows by the present columns, and can crash of that.
 Result<> start_replication(PgConnection& connection, const std::string& slot, const std::string& publication, Lsn from);
 // Waits up to `timeout` if none has arrived. It lasts until the next call.
 Result<std::optional<pg::Message>> receive_message(PgConnection& connection, Duration timeout);
