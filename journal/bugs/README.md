@@ -50,7 +50,6 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A topic that begins with a short tombstone stops its first start](short-tombstone-stops-a-first-start.md)
 - [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
-- [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 
 ## Fixed in part
 
@@ -1077,6 +1076,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
 - [A stripped module of an earlier SDK was not named for a rebuild](stripped-module-escapes-the-warning.md)
 - [A subquery could not name a key of `ROLLUP`](subquery-misses-the-keys-of-a-rollup.md)
+- [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 - [After a purge, the files of sums confirmed a guess of a filter's value](sums-confirm-a-filters-value.md)
 - [After a reboot, the survivor of a rescue takes the catalog of a lost disk, and serves nothing](survivor-takes-the-catalog-of-a-lost-disk.md)
 - [A suspended machine trusted revoked tokens after it woke](suspended-machine-keeps-its-lease.md)

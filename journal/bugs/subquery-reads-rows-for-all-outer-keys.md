@@ -1,6 +1,6 @@
 # The latest row of one customer, as a subquery, ends with `budget`
 
-**Status:** Open
+**Status:** Fixed
 
 **Found by:** the tester of the new SQL.
 
@@ -8,6 +8,6 @@
 
 **Cause:** A subquery is planned when it is bound, before the outer rows are known. So it gets no list of their keys, and its `LIMIT` is applied on the coordinator.
 
-**Fix:** None yet. Repeat the outer condition in the subquery, or use `row_number()` over the partition key.
+**Fix:** A subquery that lists too many rows is planned for its outer rows, whose keys then narrow its scan.
 
-**Test:** None.
+**Test:** `test_the_latest_row_of_one_outer_row_is_found`.

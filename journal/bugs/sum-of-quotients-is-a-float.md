@@ -10,6 +10,6 @@
 
 **Fix:** [Sums by divisor, and fractions that carry their error](../sums-of-quotients.md). Two sums that were cut to the same 24 or 33 digits still count as equal.
 
-**Test:** `tests/query/test_sums_of_quotients.py`, with an expected failure for that.
+**Test:** `tests/query/test_sums_of_quotients.py`, with an expected failure for that, and one for a sum that was cut and lies at an exact half, which is refused.
 
 **Cost:** See the table there.

@@ -68,3 +68,8 @@ def test_many_of_the_latest_rows_are_found_beside_a_join(start_cluster: StartClu
 def test_the_latest_rows_beside_a_join_are_found_for_each_outer_row(start_cluster: StartCluster) -> None:
     latest = "select v from p, unnest(array[m, m]) v where half = n limit 1"
     assert answer(start_filled(start_cluster), f"select ({latest}) from (values (0), (1)) o (n)") == [[9], [9]]
+
+
+def test_the_latest_row_of_one_outer_row_is_found(start_cluster: StartCluster) -> None:
+    latest = "select id from p t where t.id % 1000 = r.id order by ts desc limit 1"
+    assert answer(start_filled(start_cluster), f"select ({latest}) from p r where id = 7") == [[29_007]]

@@ -101,6 +101,17 @@ def test_sums_with_many_divisors_that_agree_in_30_digits_are_told_apart(cluster:
     assert answer(cluster, f"select {more} > sum(amount / rate) from {table}") in ([True], "overflow")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum of floats cannot tell a half from what is near it")
+def test_sums_of_too_many_divisors_are_rounded_at_a_half(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, limits=SMALL_CAP)
+    cells = [
+        {"amount": "1.15" if number < 100 else "0", "rate": "1", "n": str(2 + number // 100), "big": "1"}
+        for number in range(9000)
+    ]
+    table, _ = fill(cluster, cells, keys=100)
+    assert answer(cluster, f"select round(sum(amount / n), 2) from {table} group by k") == [Fraction("0.58")] * 100
+
+
 def steps(start: str, step: str, count: int, value: str) -> str:
     rows = f"select 0, {start} union all select n + 1, {step} from r where n < {count}"
     return f"with recursive r (n, x) as ({rows}) select {value} from r where n = {count}"
