@@ -59,6 +59,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Frequent deletes keep a replacement from ever ending](deletes-keep-a-replacement-from-ending.md)
 - [After an overload or an outage, an idle cluster refused most calls of each batch](door-stays-shut-for-batches.md)
 - [A restored cluster took its original's slot in PostgreSQL](drill-takes-the-originals-slot.md)
+- [Equal totals of cut sums fell into different groups](equal-totals-of-cut-sums-differ.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
 - [Deleting a large key on a tight disk stops its partition](large-delete-on-a-tight-disk-stops-its-partition.md)
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)

@@ -94,6 +94,31 @@ def test_a_large_table_with_few_divisors_has_an_exact_sum(start_cluster: StartCl
     assert answer(cluster, sql) == [True]
 
 
+def test_equal_totals_of_cut_sums_are_equal_or_refused(cluster: Cluster) -> None:
+    """Each key's payments are refunded. All but the first keep 10, which is also a row's amount."""
+    payments = [row | {"n": "1"} for row in draw_rates(40)]
+    refunds = [row | {"amount": str(-Decimal(row["amount"])), "n": "2"} for row in payments]
+    kept = [{"amount": amount, "rate": "1", "n": "1", "big": "1"} for amount in ("0", "10", "10", "10")]
+    table, _ = fill(cluster, payments + refunds + kept, keys=4)
+    net = "sum(amount / rate) filter (where n = 1) + sum(amount / rate) filter (where n = 2)"
+    nets = f"with nets as (select k, {net} as net from {table} group by k)"
+    right: dict[str, list[int]] = {
+        "select count(distinct net) from nets": [2],
+        "select count(*) from nets group by net order by 1": [1, 3],
+        "select rank() over (order by net) from nets order by k": [1, 2, 2, 2],
+        "select k from nets order by net, k": [0, 1, 2, 3],
+        "select k from nets order by net, k desc": [0, 3, 2, 1],
+        "select count(*) from nets a join nets b using (net)": [10],
+        "select count(*) from nets where k = 1 and net in (select 10.00)": [1],
+        f"select count(*) from {table} where amount in (select net from nets where k = 1) and rate = 1": [3],
+    }
+    for sql, expected in right.items():
+        assert answer(cluster, f"{nets} {sql}") in (expected, "overflow"), sql
+    assert answer(cluster, f"{nets} select round(net, 2) from nets order by 1") == [0, 10, 10, 10]
+    assert answer(cluster, f"{nets} select net = 0 from nets where k = 0") == [True]
+    assert answer(cluster, f"{nets} select k from nets where k < 2 order by net desc") == [1, 0]
+
+
 @pytest.mark.xfail(strict=True, reason="sums that were cut to the same digits count as equal")
 def test_sums_with_many_divisors_that_agree_in_30_digits_are_told_apart(cluster: Cluster) -> None:
     table, _ = fill(cluster, draw_rates(40), keys=1)

@@ -6,6 +6,7 @@
 #include "base/ensure.h"
 #include "query/plan/dependent.h"
 #include "query/plan/filters.h"
+#include "query/run/apart.h"
 #include "query/sql/refusal.h"
 
 namespace th::query {
@@ -24,6 +25,17 @@ std::vector<TermId> missing_inputs(const Context& context, const Flow& flow, std
     return op != Op::input;
   });
   return missing;
+}
+
+// Whether it rests on a quotient that another node has computed.
+bool has_travelled(const Context& context, TermId id) {
+  bool has_one = false;
+  context.walk({&id, 1}, [&](TermId part) {
+    const Term& term = context.terms[part];
+    const bool is_given = term.op == Op::input || term.op == Op::aggregate || term.op == Op::call;
+    return !(has_one |= is_given && term.type.kind == Kind::quotient);
+  });
+  return has_one;
 }
 
 Term call_of(Function function, Type type, const std::vector<Term>& list, TermId arg) {
@@ -249,10 +261,14 @@ Result<Constant> constant_at(const Values& column, Row row) {
 }
 
 Result<std::optional<TermId>> as_list(Context& context, TermId subject, Flow flow, TermId value, std::size_t most) {
+  // A list compares texts, and only a join heeds the errors of those that were cut.
+  const bool is_packed = context.terms.is_packed(context.terms.type(subject));
+  if (is_packed && has_travelled(context, subject)) return std::nullopt;
   flow = TH_TRY(project(context, std::move(flow), {&value, 1}));
   push(flow, DistinctPlan{{0}, most + 2});
   subject = TH_TRY(context.terms.packed(subject));
   const Relation* const values = context.surroundings.rows_of(flow.tree);
+  if (is_packed && values != nullptr && has_estimates((*values)[0])) return std::nullopt;
   std::vector<Constant> items;
   std::size_t size_bytes = 0;
   for (Row row = 0; values != nullptr && row < values->rows; ++row) {

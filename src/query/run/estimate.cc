@@ -9,6 +9,8 @@ namespace {
 
 // No symbol of a packed value.
 constexpr char kBeforeError = '~';
+// No ordinary string ends with it.
+constexpr std::string_view kAfterError = "\x1f~";
 // So that what is cut stays within the bits of a fraction.
 constexpr int kFinestGrid = -960;
 
@@ -48,6 +50,7 @@ std::optional<Estimate> combined(Op op, const Estimate& a, const Estimate& b) {
   if (op == Op::divide && is_zero(b)) return Estimate{};
   if (op == Op::divide && size_of(b.value) <= 2 * b.error) return std::nullopt;
   if ((op == Op::subtract || op == Op::divide) && is_same(a, b)) return Estimate{{op == Op::divide ? 1 : 0, 1}};
+  if (op == Op::add && is_same(a, {{-b.value.over, b.value.under}, b.error})) return Estimate{{0, 1}};
   if ((op == Op::multiply || op == Op::divide) && (is_zero(a) || is_zero(b))) return Estimate{{0, 1}};
   const Ratio<Long> value = combined(op, a.value, b.value);
   const double error = raised(op == Op::multiply ? size_of(a.value) * b.error + (size_of(b.value) + b.error) * a.error
@@ -77,7 +80,7 @@ bool has_float(const Estimate& a) {
 
 void append_packed(std::string& out, const Estimate& a) {
   append_packed(out, a.value);
-  if (a.error != 0) fmt::format_to(std::back_inserter(out), "{}{}", kBeforeError, a.error);
+  if (a.error != 0) fmt::format_to(std::back_inserter(out), "{}{}{}", kBeforeError, a.error, kAfterError);
 }
 
 std::optional<Estimate> unpack_estimate(std::string_view text) {
@@ -87,6 +90,6 @@ std::optional<Estimate> unpack_estimate(std::string_view text) {
   return a.value.under != 0 && a.error >= 0 && std::isfinite(a.error) ? std::optional(a) : std::nullopt;
 }
 
-bool has_error(std::string_view packed) { return packed.contains(kBeforeError); }
+bool has_error(std::string_view packed) { return packed.ends_with(kAfterError); }
 
 }  // namespace th::query

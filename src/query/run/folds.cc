@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "query/run/apart.h"
 #include "query/run/arrays.h"
 #include "query/run/quotient_sum.h"
 
@@ -147,6 +148,7 @@ Result<Values> fold(Fold fold, const Values& values, const Values* weights, Grou
   TH_TRY(check_values(values));
   if (weights != nullptr) TH_TRY(check_values(*weights));
   TH_TRY(work.hold((grouped.group_of.size() + grouped.groups) * sizeof(Row)));
+  if (fold == Fold::mode) TH_TRY(check_apart({&values}, work));
   const bool picks = fold == Fold::min || fold == Fold::max || fold == Fold::percentile || fold == Fold::mode;
   const bool adds_reals = (fold == Fold::sum || fold == Fold::unrounded_sum) && values.type.kind != Kind::exact;
   const Type type = fold == Fold::count           ? Type()

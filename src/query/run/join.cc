@@ -1,5 +1,6 @@
 #include "query/run/join.h"
 
+#include "query/run/apart.h"
 #include "query/run/compute.h"
 #include "query/sql/refusal.h"
 
@@ -26,7 +27,11 @@ class JoinTable::Probe {
 
   Result<Relation> run() {
     const std::vector<const Values*> left_keys = columns_at(left_, plan_.left_keys);
-    for (const Values* const column : left_keys) TH_TRY(check_values(*column));
+    for (std::size_t at = 0; at < left_keys.size(); ++at) {
+      TH_TRY(check_values(*left_keys[at]));
+      if (table_.has_estimates_ || has_estimates(*left_keys[at]))
+        TH_TRY(check_apart({left_keys[at], &right_[plan_.right_keys[at]]}, work_));
+    }
     TH_TRY(work_.hold(2 * sizeof(Row) * left_.rows));
     for (Row row = 0; row < left_.rows; ++row) {
       TH_TRY(work_.spend(left_keys.size() + 1));
@@ -108,6 +113,7 @@ Result<JoinTable> JoinTable::make(const JoinPlan& plan, Relation right, Work& wo
   KeyIndex index = TH_TRY(KeyIndex::make(columns_at(right, plan.right_keys), right.rows, work));
   TH_TRY(work.hold(2 * sizeof(Row) * right.rows));
   JoinTable table(plan, std::move(right), std::move(index));
+  for (const std::uint32_t key : plan.right_keys) table.has_estimates_ |= has_estimates(table.right_[key]);
   std::vector<Row> last(table.right_.rows);
   for (Row row = 0; row < table.right_.rows; ++row) {
     TH_TRY(work.spend(plan.right_keys.size() + 1));

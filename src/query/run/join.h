@@ -22,7 +22,8 @@ class JoinTable {
   const JoinPlan* plan_;
   Relation right_;
   KeyIndex index_;
-  std::vector<Row> next_;  // For each row, the next with its key.
+  std::vector<Row> next_;       // For each row, the next with its key.
+  bool has_estimates_ = false;  // Among its keys.
 };
 
 // Whether it suits columns of these types, as it may come from a peer.

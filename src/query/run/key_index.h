@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/hash/hash.h>
 
+#include "query/run/apart.h"
 #include "query/run/relation.h"
 
 namespace th::query {
@@ -42,7 +43,10 @@ class KeyIndex {
  public:
   // What the columns point to outlives it. It is an error if one of their cells has overflown.
   static Result<KeyIndex> make(std::vector<const Values*> columns, Row rows, Work& work) {
-    for (const Values* const column : columns) TH_TRY(check_values(*column));
+    for (const Values* const column : columns) {
+      TH_TRY(check_values(*column));
+      TH_TRY(check_apart({column}, work));
+    }
     TH_TRY(work.hold(std::uint64_t{rows} * 4 * sizeof(Row)));
     return KeyIndex(std::move(columns), rows);
   }

@@ -3,6 +3,7 @@
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 
+#include "query/run/apart.h"
 #include "tallyhost/abi/rank.h"
 
 namespace th::query {
@@ -163,7 +164,10 @@ std::weak_ordering compare_rows(const Relation& relation, std::span<const SortKe
 
 Result<std::vector<Row>> sorted_rows(const Relation& relation, std::span<const SortKey> keys, Work& work,
                                      std::uint64_t most) {
-  for (const SortKey key : keys) TH_TRY(check_values(relation[key.column]));
+  for (const SortKey key : keys) {
+    TH_TRY(check_values(relation[key.column]));
+    TH_TRY(check_apart({&relation[key.column]}, work));
+  }
   TH_TRY(work.hold(2 * sizeof(Row) * relation.rows));
   std::vector<Row> rows(most == 0 ? 0 : relation.rows);
   std::iota(rows.begin(), rows.end(), 0);

@@ -6,6 +6,7 @@
 
 #include "base/contains.h"
 #include "partial/text_index.h"
+#include "query/run/apart.h"
 #include "query/run/folds.h"
 #include "query/run/keys.h"
 #include "tallyhost/abi/rank.h"
@@ -187,7 +188,10 @@ class GroupReader {
 }  // namespace
 
 Result<Relation> read_groups(const StagePlan& stage, std::span<const abi::TallyView> partial, Work& work) {
-  return GroupReader(stage, partial, work).run();
+  Relation groups = TH_TRY(GroupReader(stage, partial, work).run());
+  for (std::size_t key = 0; !stage.lists_rows && key < stage.key_types.size(); ++key)
+    TH_TRY(check_apart({&groups[key]}, work));
+  return groups;
 }
 
 }  // namespace th::query
