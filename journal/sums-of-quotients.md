@@ -11,6 +11,7 @@
 | **A fraction that grows too long is cut, and carries a bound on its error** | Chosen for what is left. Whatever the bound leaves open is refused |
 
 - **Too many divisors** meet the cap. The statement is then planned again: hosts add up each quotient's float and the float of its rest, which gives 24 sure digits.
+  At first that refused every report of 100,000 groups with quantities as divisors, since some group lies at an exact half. Hosts now also tell whether all of a group's quotients have one fixed denominator. The sum then has it too, and is the only such number within the error.
 - **A cut goes by a grid** that depends only on the size of the value. So equal sums of different terms become the same text, and tie as they should.
 - **The price is that equal texts count as equal numbers,** as keys and sorts see only texts. Refusing every comparison of equal texts would refuse `total = (select max(total) …)`. So two sums that differ only beyond their digits are one.
 - **`abs` goes by the sign of the float,** which is right within the error. Otherwise `abs(a + b - c) < 0.01` would be refused just when the books balance.

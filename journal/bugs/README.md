@@ -64,6 +64,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Deleting a large key on a tight disk stops its partition](large-delete-on-a-tight-disk-stops-its-partition.md)
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)
 - [The conversion of a `long double` to a `double` stopped compiling, and nothing said so](long-double-no-longer-builds.md)
+- [A rounded sum of quotients in many groups was refused](many-groups-of-quotients-are-refused-at-a-half.md)
 - [The repeat of a half-stored write of b4b186c is refused though its table has not changed since](needless-stored-in-part.md)
 - [A negative `long` is stopped as an overflow, and a cast of a large `size_t` is still negative](negative-long-is-stopped.md)
 - [A planned switch leaves a running primary's writes behind if its link has just become congested](planned-switch-leaves-a-slow-primary.md)

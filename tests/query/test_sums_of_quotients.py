@@ -126,15 +126,27 @@ def test_sums_with_many_divisors_that_agree_in_30_digits_are_told_apart(cluster:
     assert answer(cluster, f"select {more} > sum(amount / rate) from {table}") in ([True], "overflow")
 
 
+def test_sums_of_small_divisors_are_exact_in_many_groups(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(nodes=1, replicas=1, limits=SMALL_CAP)
+    draw = random.Random(6)
+    cells = [
+        draw_row(draw) | {"n": str(draw.choice([2, 4, 8, 3, 5, 6, 7, 12, -1, -2, -4, -8, -16]))} for _ in range(9000)
+    ]
+    table, groups = fill(cluster, cells, keys=300)
+    sql = f"select 1680 * 100 * sum(amount / n) % 1, round(sum(amount / n), 2) from {table} group by k"
+    assert answer(cluster, sql) == [0] * 300
+    right = [rounded(sum((row["amount"] / row["n"] for row in rows), Fraction()), 2) for rows in groups]
+    assert answer(cluster, f"select round(sum(amount / n), 2) from {table} group by k order by k") == right
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sum of floats cannot tell a half from what is near it")
 def test_sums_of_too_many_divisors_are_rounded_at_a_half(start_cluster: StartCluster) -> None:
+    """Each payment is refunded at its rate, and a half remains."""
     cluster = start_cluster(nodes=1, replicas=1, limits=SMALL_CAP)
-    cells = [
-        {"amount": "1.15" if number < 100 else "0", "rate": "1", "n": str(2 + number // 100), "big": "1"}
-        for number in range(9000)
-    ]
-    table, _ = fill(cluster, cells, keys=100)
-    assert answer(cluster, f"select round(sum(amount / n), 2) from {table} group by k") == [Fraction("0.58")] * 100
+    payments = draw_rates(5000)
+    refunds = [row | {"amount": str(-Decimal(row["amount"]))} for row in payments]
+    table, _ = fill(cluster, [*payments, *refunds, {"amount": "1.15", "rate": "2", "n": "1", "big": "1"}], keys=1)
+    assert answer(cluster, f"select round(sum(amount / rate), 2) from {table}") == [Fraction("0.58")]
 
 
 def steps(start: str, step: str, count: int, value: str) -> str:

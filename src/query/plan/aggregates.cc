@@ -294,8 +294,10 @@ class AggregateBinder {
     const TermId high = TH_TRY(terms_.only_float(term));
     const TermId rest = TH_TRY(terms_.call(Function::quotient_rest, {term}, call_.name));
     const TermId most = TH_TRY(aggregate({Fold::max, TH_TRY(call_function(terms_, "abs", {&high, 1}, 0))}));
+    const TermId is_odd = TH_TRY(terms_.call(Function::quotient_rest, {term}, call_.name, {.high = {1}}));
+    const TermId rows = TH_TRY(terms_.arithmetic('*', TH_TRY(aggregate({Fold::max, is_odd})), TH_TRY(count())));
     const std::vector parts{TH_TRY(aggregate({Fold::unrounded_sum, high})), TH_TRY(aggregate({Fold::sum, rest})),
-                            TH_TRY(terms_.arithmetic('*', most, TH_TRY(count())))};
+                            TH_TRY(terms_.arithmetic('*', most, rows))};
     return terms_.unpacked(TH_TRY(terms_.call(Function::sum_of_floats, parts, call_.name)));
   }
 

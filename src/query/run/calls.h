@@ -100,7 +100,7 @@ enum class Function : std::uint8_t {
   // No plan has the rest before level 4. The first three are in packing_step.h.
   pack_quotient,
   unpack_quotient,
-  quotient_rest,  // What its float leaves out.
+  quotient_rest,  // What its float leaves out. With `high` 1, it is -1 if it has the usual denominator, and else 1.
   sum_of_floats,  // A packed sum of quotients. See append_sum_of_floats().
 };
 

@@ -153,6 +153,12 @@ double Fractions::nearest(Fraction a) const {
 
 bool Fractions::has_float(Fraction a) const { return is_short(a) || query::has_float(longs_->at(a)); }
 
+bool Fractions::has_usual_denominator(Fraction a) const {
+  if (is_short(a)) return Int128{a.numerator} * kUsualDenominator % a.denominator == 0;
+  const auto& [value, error] = longs_->at(a);
+  return error == 0 && value.over * kUsualDenominator % value.under == 0;
+}
+
 std::optional<double> Fractions::rest_of(Fraction a) const {
   const double high = nearest(a);
   const auto under = static_cast<double>(a.denominator);

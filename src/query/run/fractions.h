@@ -36,6 +36,8 @@ class Fractions {
   static constexpr unsigned kMostBits = 1000;
   // At most this share of a number is missing from its nearest() and its rest_of().
   static constexpr double kErrorOfARest = 0x1p-102;
+  // Most short fractions have this denominator: 10^9 times the least multiple of 1 to 22.
+  static constexpr std::int64_t kUsualDenominator = 232'792'560'000'000'000;
 
   Fractions();
   ~Fractions();
@@ -63,6 +65,7 @@ class Fractions {
   double nearest(Fraction a) const;
   // See estimate.h.
   bool has_float(Fraction a) const;
+  bool has_usual_denominator(Fraction a) const;
   // What nearest() leaves out.
   std::optional<double> rest_of(Fraction a) const;
   std::strong_ordering compare(Fraction a, Fraction b);

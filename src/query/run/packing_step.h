@@ -53,7 +53,10 @@ class PackingStep {
  private:
   // These two give its flags.
   std::uint8_t take_rest(Fraction value, Number& cell) const {
-    const std::optional<double> rest = value ? fractions_.rest_of(value) : std::nullopt;
+    if (!value) return kOverflow;
+    const std::optional<double> rest = term_.high.low != 1                       ? fractions_.rest_of(value)
+                                       : fractions_.has_usual_denominator(value) ? -1
+                                                                                 : 1;
     cell = cell_of(rest.value_or(0));
     return rest ? 0 : kOverflow;
   }

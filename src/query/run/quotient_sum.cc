@@ -64,8 +64,12 @@ std::uint8_t QuotientSum::append_packed(std::string& out) const {
 }
 
 bool append_sum_of_floats(std::string& out, std::span<const Int128> limbs, double rests, double size) {
-  if (!std::isfinite(rests) || !(size >= 0)) return false;
-  const Estimate sum{combined(Op::add, ratio_of_limbs(limbs), ratio_of(rests)), 2 * Fractions::kErrorOfARest * size};
+  if (!std::isfinite(rests) || !std::isfinite(size)) return false;
+  const Estimate sum{combined(Op::add, ratio_of_limbs(limbs), ratio_of(rests)),
+                     2 * Fractions::kErrorOfARest * std::fabs(size)};
+  // Then the sum has it too, and only one such number is so near.
+  if (size <= 0 && 4 * sum.error * static_cast<double>(Fractions::kUsualDenominator) < 1)
+    return append_if_in_range(out, {rounded(sum.value, Rounding::nearest, Long(Fractions::kUsualDenominator))});
   return append_if_in_range(out, cut(sum, kBitsFromFloats));
 }
 

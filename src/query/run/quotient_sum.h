@@ -31,7 +31,7 @@ class QuotientSum {
 };
 
 // The same from the sums of the quotients' floats and of their Function::quotient_rest. `size` is at least the sum of
-// their sizes. False if it is beyond the range of a fraction.
+// their sizes, and negated if all have the usual denominator. False if it is beyond the range of a fraction.
 bool append_sum_of_floats(std::string& out, std::span<const Int128> limbs, double rests, double size);
 
 }  // namespace th::query
