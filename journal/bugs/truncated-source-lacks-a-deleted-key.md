@@ -26,4 +26,4 @@ To skip all commits up to the witness missed a transaction that had been read an
 
 To let a changed Delta row in, as PostgreSQL's log does, was rejected: a nightly overwrite with a column for its time would bring every erased person back. So the expected failure that asked for that row now asks for a stop.
 
-**What is left:** After a lost slot, or a change in a detached partition, PostgreSQL has neither a log nor the old rows, and the key stays out until `--copy-again`. To stop whenever such a copy leaves a row out would stop each `VACUUM FULL` without a spare slot. `test_a_change_that_no_log_has_lets_its_row_in` is expected to fail.
+**What is left:** After a lost slot, or a change in a detached partition, PostgreSQL has neither a log nor the old rows, and the key stays out until `--copy-again`. To stop whenever such a copy leaves a row out would stop each `VACUUM FULL` without a spare slot. Nor does a copy read keys from the log after a key column was renamed, as another column may have had that name. `test_a_change_that_no_log_has_lets_its_row_in` and `test_a_change_before_the_renaming_of_a_key_lets_its_row_in` are expected to fail.

@@ -286,6 +286,17 @@ def test_a_cleaned_log_leaves_out_the_row_of_an_untouched_file(cluster: Cluster,
     assert ids(cluster, table) == [1]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the log goes by names, which two columns may have swapped"
+)
+def test_a_change_before_the_renaming_of_a_key_lets_its_row_in(cluster: Cluster, server: Postgres) -> None:
+    pair = migrated_unwatched(cluster, server, PLAIN, "")
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 1, "id": 6}]).ok()
+    pair.run("update $ set step = 2 where id = 6; alter table $ rename id to number")
+    with pair.follow() as follower:
+        assert after(pair, follower, "") == [1, 6]
+
+
 def test_a_change_that_was_read_and_not_stored_lets_its_row_in(cluster: Cluster, server: Postgres) -> None:
     pair = migrated_unwatched(cluster, server, PLAIN, "")
     cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 1, "id": 6}]).ok()
