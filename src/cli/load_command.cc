@@ -81,7 +81,8 @@ Result<> report(const std::string& table, const load::Sent& sent, std::chrono::d
   TH_TRY(check_ties(totals));
   if (totals.counts.contains("stale")) {
     fmt::print(stderr,
-               "A stale row was not stored, as its key has the same or a greater version, or had when it was deleted. "
+               "A stale row was not stored, as its key has the same or a greater version, or had when it was deleted, "
+               "or as it was deleted during this replacement. "
                "To set columns that are null and keep the version, give --on-conflict=fill, with the stored version or "
                "none.\n");
   }

@@ -226,6 +226,27 @@ TEST_P(Swapping, NoReadOfAKeySeesTheNewRowsWhileTheOldCanBeRead) {
   EXPECT_THAT(bed.fetch(kGateway, read, 5s)->body, testing::HasSubstr(R"("generation":1)"));
 }
 
+// A known issue. Once it is mended, the read succeeds.
+TEST_P(Swapping, OnePartitionThatMissesTheDropStillHoldsUpTheOthers) {
+  replacer.create();
+  const std::string path = replacer.fill_stage().value();
+  const HttpRequest read{"GET", "/v1/tables/t/rows?key=0"};
+  const NodeId own(Json::parse(bed.fetch(kGateway, read, 5s)->body)["node"].get<std::uint32_t>());
+  PartitionId other;
+  while (bed.leader(group_of(other)) == own || bed.leader(group_of(other)) == bed.leader(kCatalogGroup))
+    other = other.next();
+  const TableId old = bed.node(kGateway)->cluster().catalog()->tables.at("t").id;
+  DropTable dropping{old};
+  dropping.successor.set(kStagingLevel, TableId(std::stoul(path.substr(path.rfind('/') + 1))));
+  dropping.first_generation.set(kStagingLevel, old);
+  drop("drops", [host = bed.leader(group_of(other)), command = encode(PartitionCommand(dropping))](
+                    const fake::Packet& it) { return it.to == host && it.bytes.contains(command); });
+  bed.send(kGateway, {"POST", path + "/swap"}, 10s, [](const Reply& /*reply*/) {});
+  world.run_for(1s);
+  EXPECT_TRUE(is_retryable(bed.fetch(kGateway, read, 1s)));
+  lift("drops");
+}
+
 // Until then, a node that has not heard of the stage takes writes, which the swap would undo.
 TEST_P(Swapping, NoClientIsToldOfAReplacementBeforeItsFenceStands) {
   replacer.create();

@@ -4,6 +4,7 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
 from harness import TALLYHOST, eventually, tallyhost
 
 SOURCE = """
@@ -73,3 +74,33 @@ def test_a_drain_ends_though_no_node_can_load_every_service(start_cluster, tmp_p
     node = eventually(lambda: cluster.status()["partitions"][0]["leader"], "a leader")
     cluster.cli("drain", node, "--no-wait")
     eventually(lambda: cluster.status()["nodes"][node - 1]["state"] == "removed", "the drain to end")
+
+
+def create_texts(cluster):
+    columns = [{"name": name, "type": kind} for name, kind in (("k", "int64"), ("i", "int64"), ("s", "string"))]
+    cluster.create_table("texts", {"columns": columns, "partition_by": "k", "primary_key": ["k", "i"]})
+
+
+def post_a_share(cluster, node, mib):
+    body = "k,i,s\n" + "".join(f"1,{number},{'x' * 1020}\n" for number in range(mib * 1024))
+    return cluster.retrying("POST", "/v1/tables/texts/rows", body, headers={"Content-Type": "text/csv"}, node=node)
+
+
+def test_a_small_node_refuses_a_share_that_it_cannot_hold(start_cluster):
+    cluster = start_cluster(nodes=1, partitions=1)
+    create_texts(cluster)
+    with with_less_memory(cluster, 1):
+        refused = post_a_share(cluster, 1, mib=33)
+        assert (refused.status, refused.json()["reason"]) == (413, "partition_bytes")
+        assert post_a_share(cluster, 1, mib=31).ok()["inserted"] == 31 * 1024
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no node knows the memory of the others")
+def test_a_large_gateway_spares_small_replicas(start_cluster):
+    cluster = start_cluster(nodes=1, gateways=1, partitions=1, replicas=1)
+    (host,) = cluster.await_healthy()["partitions"][0]["replicas"]
+    create_texts(cluster)
+    (gateway,) = set(cluster.ids) - {host}
+    with with_less_memory(cluster, host):
+        if post_a_share(cluster, gateway, mib=33).status == 200:
+            pytest.fail("the small node got more than it would have taken itself")

@@ -107,6 +107,18 @@ def test_a_table_whose_drop_is_forgotten_is_closed_and_can_be_replaced(
     assert table.counts() == {2: ROWS}
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the catalog does not recall a drop")
+def test_a_table_whose_drop_is_forgotten_gives_no_500(start_cluster: StartCluster, tmp_path: Path) -> None:
+    cluster = start_cluster(nodes=6, partitions=1)
+    table = Table(cluster)
+    survivor, lost = copy_a_keeper(cluster, tmp_path / "copy")
+    table.send("DELETE").ok()
+    rescue_catalog(cluster, survivor, lost, tmp_path / "copy")
+    cluster.await_healthy()
+    if cluster.retrying("POST", "/v1/query", table.query()).status == 500:
+        pytest.fail("the table is listed, and cannot be read")
+
+
 class Secret:
     """A row in a table of its own, which can be looked for on the disks."""
 
@@ -130,6 +142,7 @@ class Secret:
 def test_a_purge_erases_a_row_from_a_stage_that_a_rescue_has_forgotten(start_cluster: StartCluster) -> None:
     cluster = start_cluster()
     secret = Secret(cluster)
+    cluster.cli("table", "purge", secret.table.name)  # It waits until the disk that survives has every row.
     secret.table.stage(1).write([secret.row]).ok()
     cluster.await_healthy()
     lose_two_disks(cluster)

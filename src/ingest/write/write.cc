@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/contains.h"
 #include "base/hash.h"
+#include "base/memory_account.h"
 #include "ingest/formats/bad_input.h"
 #include "ingest/write/piece_options.h"
 #include "replica/shipper.h"
@@ -38,6 +39,14 @@ Result<SourcePlace> parse_record(const std::string& text) {
 // Each replica takes about 50 bytes a row to plan a write, however short the rows are, and must do so again at every
 // start. This node does not know their memory. A piece of `load` has fewer rows.
 constexpr std::uint32_t kMostRowsOfAShare = 4'500'000;
+
+// A share is one entry, which the log, the peers' queues, the archive and a standby each copy whole. So a node of under
+// 1 GiB takes less, and stands in for its replicas.
+std::uint64_t most_bytes_of_a_share(const Limits& limits) {
+  const std::uint64_t memory_mib =
+      std::clamp<std::uint64_t>(MemoryAccount::of_process().bound_bytes() / 1_MiB, 512, 1024);
+  return limits.body_bytes * memory_mib / 1024;
+}
 
 std::unexpected<Error> too_large(const char* reason, std::string_view what, std::uint64_t limit_bytes) {
   return fail(Code::too_large, reason, "{} take more than {} bytes when stored; send fewer at a time", what,
@@ -284,6 +293,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
   // Even on a small node, a full body of ordinary rows must fit. A large node has room for more writes, not larger
   // ones.
   const std::uint64_t most_bytes = std::clamp(limits.write_bodies_bytes, 2 * limits.body_bytes, 4 * limits.body_bytes);
+  const std::uint64_t share_bytes = most_bytes_of_a_share(limits);
   std::uint64_t total_bytes = 0;
   std::uint64_t total_rows = 0;
   std::uint64_t former_rows = 0;
@@ -334,8 +344,8 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
     }
     ++total_rows;
     total_bytes += size_bytes() - bytes_before;
-    if (size_bytes() > limits.body_bytes) {
-      fits = too_large("partition_bytes", "the rows for one partition", limits.body_bytes);
+    if (size_bytes() > share_bytes) {
+      fits = too_large("partition_bytes", "the rows for one partition", share_bytes);
     } else if (batch.rows() > kMostRowsOfAShare) {
       fits = fail(Code::too_large, "partition_bytes", "over {} rows are for one partition; send fewer at a time",
                   kMostRowsOfAShare);
@@ -357,7 +367,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
       const std::uint64_t share = std::max<std::uint64_t>(most_bytes * count / total_rows, rows.size());
       UpdateRows update{.rows = std::move(rows),
                         .given = std::move(given[at]),
-                        .most_bytes = std::min({share, limits.body_bytes, EncodedRows::kMostBytes})};
+                        .most_bytes = std::min({share, share_bytes, EncodedRows::kMostBytes})};
       update.fills.set(level_, fills_);
       TH_CHECK(*update.fills == fills_);
       update.fills_unless_older.set(level_, fills_);
