@@ -205,6 +205,8 @@ class Run:
         self.rows, self.deleted, self.requests = before
         others = {table["name"] for table in cluster.retrying("GET", "/v1/tables").ok()["tables"]} - {"t"}
         assert len(others) == misses_swap
+        if not misses_swap:
+            self.compare()
         for name in others:
             self.compare(name)
             cluster.retrying("DELETE", f"/v1/tables/{name}").ok()
