@@ -1,6 +1,7 @@
 #include "partial/watch_list.h"
 
 #include <absl/container/fixed_array.h>
+#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
 
@@ -48,11 +49,12 @@ bool WatchList::try_seed(std::span<const std::int64_t> ids) {
   pilots_.assign(std::size_t{1} << (64 - group_shift_), 1);
   entries_.assign(std::size_t{1} << (64 - entry_shift_), {});
   const auto hash_of = [&](std::uint32_t row) { return static_cast<std::uint64_t>(ids[row]) * seed_; };
-  std::vector<TallyRows> groups(pilots_.size());
+  using Group = absl::InlinedVector<std::uint32_t, 4>;
+  std::vector<Group> groups(pilots_.size());
   for (std::uint32_t row = 0; row < ids.size(); ++row) groups[hash_of(row) >> group_shift_].push_back(row);
-  std::ranges::stable_sort(groups, std::greater(), &TallyRows::size);
+  std::ranges::stable_sort(groups, std::greater(), &Group::size);
 
-  const auto try_pilot = [&](const TallyRows& group, std::uint64_t pilot) {
+  const auto try_pilot = [&](const Group& group, std::uint64_t pilot) {
     const auto entry_of = [&](std::uint32_t row) -> Entry& { return entries_[hash_of(row) * pilot >> entry_shift_]; };
     std::size_t placed = 0;
     for (; placed < group.size() && entry_of(group[placed]).slot == Entry().slot; ++placed)
@@ -61,7 +63,7 @@ bool WatchList::try_seed(std::span<const std::int64_t> ids) {
     while (placed > 0) entry_of(group[--placed]) = {};
     return false;
   };
-  for (const TallyRows& group : groups) {
+  for (const Group& group : groups) {
     if (group.empty()) break;
     std::uint64_t attempt = 0;
     while (!try_pilot(group, odd_number(attempt, seed_))) {

@@ -17,6 +17,8 @@ add_dependencies(sim_test sim_guests)
 
 if(TH_SANITIZE)
   add_test(NAME sim_seeds COMMAND tallysim --seeds 1..60 --jobs ${TH_TEST_JOBS})
+  # To record where each block was allocated takes a tenth of the time. Replay a failed seed to see that.
+  set_tests_properties(sim_seeds PROPERTIES ENVIRONMENT ASAN_OPTIONS=malloc_context_size=2)
 else()
   add_test(NAME sim_seeds COMMAND tallysim --seeds 1..2000 --jobs ${TH_TEST_JOBS} --require-probes)
 endif()

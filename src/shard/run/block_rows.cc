@@ -83,6 +83,7 @@ Result<> Portions::open(BlockRows& block, const ScanSpec& input) {
   std::vector<std::uint32_t> all;
   for (const Portion portion : block.expects_few() ? portions_ : portions_.first(0))
     all.insert(all.end(), portion.begin(), portion.end());
+  outputs_.reserve(input.columns.size());
   for (const ColumnId id : input.columns) {
     std::unique_ptr<const rows::OwnedColumn> picked;
     if (auto few = TH_TRY(block.picked(id, all))) picked = std::make_unique<const rows::OwnedColumn>(*std::move(few));

@@ -9,6 +9,7 @@ namespace {
 // Rows and legends of one order may come to more cells than one series holds.
 constexpr std::size_t kMostCells = 8 * Cells::kMostStored;
 constexpr std::size_t kMostKeyBytes = 4_MiB;
+constexpr std::size_t kUsualCells = 32;
 
 auto too_large() { return fail(Code::budget, "keys", "the tallies are too large for stored sums"); }
 auto bad_legend() { return fail(Code::corrupt, "undecodable", "a legend of stored sums is damaged"); }
@@ -45,9 +46,13 @@ void raise_to(PeakCells& peaks, const PeakCells& others) {
 
 Cells::Cells(const abi::Stage& stage, absl::FunctionRef<bool(std::uint32_t)> is_top) : stage_(stage) {
   tallies_.reserve(stage.tallies.size());
+  abi::TallyLayout counted;
   for (std::uint32_t position = 0, measures = 0; const abi::TallyLayout& layout : stage.tallies) {
     if (!is_top(position)) {
-      abi::TallyLayout counted{.key_kind = layout.key_kind, .scalar = layout.scalar, .columns = layout.columns};
+      counted.key_kind = layout.key_kind;
+      counted.scalar = layout.scalar;
+      counted.columns.reserve(layout.columns.size() + 1);
+      counted.columns = layout.columns;
       if (!layout.scalar) counted.columns.push_back({abi::Merge::sum});
       Tally& tally = tallies_.emplace_back(&layout, position, measures, FlatTally(counted));
       tally.measures.reserve(counted.columns.size());
@@ -119,24 +124,26 @@ void Cells::drain(int sign, SumCells& sums, PeakCells& peaks) {
   }
 }
 
-TallyRows Cells::present_keys(const Tally& tally, const SumCells& sums) {
-  if (tally.layout->scalar) return {0};
+void Cells::list_present_keys(const Tally& tally, const SumCells& sums, TallyRows& keys) {
+  keys.clear();
+  if (tally.layout->scalar) return keys.push_back(0);
   const auto& counts = tally.measures.back().by_flat_cell;
-  TallyRows keys;
   keys.reserve(counts.size());
   for (std::uint32_t key = 0; key < counts.size(); ++key) {
     if (sum_at(sums, counts[key]) != 0) keys.push_back(key);
   }
-  return keys;
 }
 
-Legend Cells::write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const {
-  Legend legend;
+const Legend& Cells::write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const {
+  Legend& legend = written_;
+  legend.sums.clear();
+  legend.peaks.clear();
   legend.sums.reserve(sums_);
   legend.peaks.reserve(peaks_);
   abi::Writer writer(out);
   for (const Tally& tally : tallies_) {
-    TallyRows keys = present_keys(tally, sums);
+    TallyRows& keys = written_keys_;
+    list_present_keys(tally, sums, keys);
     const KeySet& names = tally.flat.keys();
     if (!tally.layout->scalar) names.sort(keys);
     writer.varint(keys.size());
@@ -190,8 +197,8 @@ Result<> Cells::read_key(Tally& tally, abi::Reader& in, Legend& legend) {
 
 Result<Legend> Cells::read_legend(std::string_view bytes) {
   Legend legend;
-  legend.sums.reserve(bytes.size());
-  if (has_peaks_) legend.peaks.reserve(bytes.size());
+  legend.sums.reserve(std::max(bytes.size(), kUsualCells));
+  if (has_peaks_) legend.peaks.reserve(std::max(bytes.size(), kUsualCells));
   abi::Reader in(bytes);
   for (Tally& tally : tallies_) {
     std::uint64_t keys = in.varint();
@@ -204,7 +211,8 @@ Result<Legend> Cells::read_legend(std::string_view bytes) {
 
 void Cells::write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHeader& header, std::size_t columns,
                         const SumCells& sums, const PeakCells& peaks) {
-  const TallyRows keys = present_keys(tally, sums);
+  TallyRows keys;
+  list_present_keys(tally, sums, keys);
   if (tally.layout->scalar) {
     out.tally(header, columns, 1, [](std::size_t /*row*/) { return std::int64_t{0}; }, {});
   } else {

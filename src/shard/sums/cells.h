@@ -46,8 +46,8 @@ class Cells {
   void drain(int sign, SumCells& sums, PeakCells& peaks);
 
   // Of the keys that have entries, and their sparse cells that have a value. Equal cells give equal bytes, whatever
-  // their numbers.
-  Legend write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const;
+  // their numbers. The legend lasts until the next call.
+  const Legend& write_legend(const SumCells& sums, const PeakCells& peaks, Bytes& out) const;
   // The bytes are untrusted.
   Result<Legend> read_legend(std::string_view bytes);
 
@@ -78,7 +78,7 @@ class Cells {
   std::uint32_t sparse_cell(Measure& measure, KeyAndIndex which);
   void number_new_cells(Tally& tally);
   Result<> read_key(Tally& tally, abi::Reader& in, Legend& legend);
-  static TallyRows present_keys(const Tally& tally, const SumCells& sums);
+  static void list_present_keys(const Tally& tally, const SumCells& sums, TallyRows& keys);
   static void write_tally(TallyWriter& out, const Tally& tally, const abi::TallyHeader& header, std::size_t columns,
                           const SumCells& sums, const PeakCells& peaks);
 
@@ -87,6 +87,9 @@ class Cells {
   std::uint32_t sums_ = 0;
   std::uint32_t peaks_ = 0;
   bool has_peaks_ = false;
+  // Only their room lasts from one legend to the next.
+  mutable Legend written_;
+  mutable TallyRows written_keys_;
 };
 
 }  // namespace th::sums

@@ -158,7 +158,7 @@ class FunctionPass final : EmitSink {
   Result<> add_rows(const Recipe& recipe, const StoredBase& stored) {
     const std::vector<std::uint32_t> rows = TH_TRY(start_from_a_base(recipe, stored));
     if (rows.empty() || (planted(PlantedFault::wrong_sum) && rows.size() % 7 == 0)) return {};
-    std::vector<Portions::Portion> portions;
+    absl::InlinedVector<Portions::Portion, 8> portions;
     for (auto begin = rows.begin(); portions.size() < made_.steps.size(); begin += std::ssize(portions.back()))
       portions.emplace_back(begin, std::lower_bound(begin, rows.end(), (portions.size() + 1) << made_.shift));
     step_ = made_.steps.begin();
@@ -223,6 +223,7 @@ Result<std::uint8_t> add_up(const Above& node, const Recipe& recipe, std::size_t
   Cells cells = cells_for(recipe.stage(), recipe.layout);
   SeriesReader reader(cells, files, nullptr);
   std::vector<Totals> totals;
+  totals.reserve(node.names.size());
   const auto take = [&](const Series& series, rows::Run members, const PeakTable& peaks) -> Result<> {
     TH_TRY(read_totals(reader, cells, series, members, peaks, totals.emplace_back(recipe.layout)));
     if (cells.size() > most_cells) return fail(Code::budget, "keys", "the tallies are too large");
@@ -288,6 +289,7 @@ Result<Made> make_block(const Limits& limits, const rows::Block& block, const ro
   std::uint64_t most_rows = 0;  // That one function gets.
   for (const std::vector<Recipe>& alike : by_function(recipes)) {
     std::vector<Wanted>& families = functions.emplace_back();
+    families.reserve(alike.size());
     std::uint64_t own_rows = 0;
     for (const Recipe& recipe : alike) {
       const RowMask* const mask = TH_TRY(mask_of(recipe));

@@ -232,7 +232,7 @@ bool Reading::keep(KeptWindow& into, const KeptWindows::Place& place) && {
   sums_.resize(cells_.sums());
   settled_peaks_.resize(cells_.peaks(), kNoPeak);
   into.legend.clear();
-  const Legend legend = cells_.write_legend(sums_, settled_peaks_, into.legend);
+  const Legend& legend = cells_.write_legend(sums_, settled_peaks_, into.legend);
   into.values.clear();
   into.values.reserve(legend.sums.size() + legend.peaks.size());
   for (const std::uint32_t cell : legend.sums) into.values.push_back(static_cast<Int128>(sums_[cell]));

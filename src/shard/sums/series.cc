@@ -135,7 +135,7 @@ Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<con
     raise_to(peaks_, member.peaks);
   }
   legend_bytes_.clear();
-  const Legend legend = cells.write_legend(any_, peaks_, legend_bytes_);
+  const Legend& legend = cells.write_legend(any_, peaks_, legend_bytes_);
   if (legend.sums.size() + legend.peaks.size() > Cells::kMostStored)
     return fail(Code::budget, "keys", "the tallies are too large for stored sums");
   Added added{{.seed = seed,
@@ -144,8 +144,11 @@ Result<> SeriesWriter::add(std::uint64_t seed, const Cells& cells, std::span<con
                .legend_bytes = static_cast<std::uint32_t>(legend_bytes_.size()),
                .sum_width = width_for(bits)}};
   SeriesPlace& place = added.place;
-  Totals prefix(tops);
-  prefix.sums.resize(cells.sums());
+  Totals& prefix = prefix_;
+  prefix.rows = 0;
+  prefix.sums.assign(cells.sums(), 0);
+  prefix.peaks.clear();
+  tops != nullptr ? void(prefix.tops.emplace(*tops)) : prefix.tops.reset();
   const std::size_t sums_bytes = kRecordHeadBytes + legend.sums.size() * place.sum_width;
   added.ends.reserve(members.size() - 1);
   if (members.size() > 1) added.records.reserve((members.size() - 1) * sums_bytes + sizeof(abi::Wide));

@@ -97,6 +97,7 @@ class SeriesWriter {
   SumCells any_;
   PeakCells peaks_;
   Bytes legend_bytes_;
+  Totals prefix_{nullptr};
 };
 
 // Each member's own peaks.

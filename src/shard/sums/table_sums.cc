@@ -183,6 +183,7 @@ Result<> TableSums::discard() {
 std::vector<Recipe> TableSums::recipes_for(const Wish& wish) const {
   const std::shared_ptr<const Index> known = index();
   std::vector<Recipe> recipes;
+  recipes.reserve(wish.families.size());
   for (const Family& family : wish.families) {
     const TopLayout* const newest = family.layouts.empty() ? nullptr : family.layouts[0].get();
     const std::uint64_t later = recipes.emplace_back(stored_family_id(*family.item, newest), &family, newest).id;
