@@ -212,6 +212,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [promise-check-0.8.md](promise-check-0.8.md) | each promise, and its verdict during the fixes of 0.8.0 |
 | [promise-check-0.9.md](promise-check-0.9.md) | the same for 0.9.0, with swaps, stored sums, the standby and changes of columns |
 | [promise-check-0.10.md](promise-check-0.10.md) | the same for the fixes of 0.10.0, and the tests that changed with them |
+| [tests-that-failed-now-and-then.md](tests-that-failed-now-and-then.md) | their causes, and how often each has passed in a row |
 | [weakened-checks.md](weakened-checks.md) | tests and promises that had become weaker, each with its verdict |
 | [weakened-promises.md](weakened-promises.md) | what 0.9.0 promised less than 0.8.0, and whether that is restored or a trade |
 | [cost-of-0.3.md](cost-of-0.3.md) | both mixes before and after the fixes of 0.3.0 |

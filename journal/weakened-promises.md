@@ -15,7 +15,7 @@ Where the manual gave a trade without its reason, it now gives both. **Open** is
 | A moved row is never under both keys | Trade: two partitions have no common instant. It could always be missed | `test_rows_that_trade_partitions_leave_with_their_transaction` |
 | A row whose update is rejected keeps its values | Trade: a mirror lacks it, as a new copy would | `test_a_reject_removes_its_row_only_from_a_mirror` |
 | A followed table may have other writers | Trade: the next copy would erase their rows | `test_a_mirror_serves_deletes_and_no_other_writer` |
-| `VACUUM FULL` and a new label need no copy | Trade: PostgreSQL logs no rows for DDL, and [guesses missed some](postgres-copies.md). **Open:** frequent deletes keep a copy from ending | `test_a_delete_during_a_copy_is_served_and_starts_it_again` |
+| `VACUUM FULL` and a new label need no copy | Trade: PostgreSQL logs no rows for DDL, and [guesses missed some](postgres-copies.md). **Restored:** a copy outlasts deletes by key. **Open:** purges, migrations and deletes without a key still cancel it | `test_a_replacement_outlasts_a_delete`, `test_a_copy_goes_on_after_a_migration` |
 | Logs may rotate under one name, and one file is corrected in a step | Trade: a rotated log [cannot be told from a copy](a-name-is-one-file.md). `--replace` corrects in one step at any size | [Logs](../docs/following-folders.md#logs) |
 | Single files of a Delta table load | Trade: a compaction moves loaded rows into new files | [Delta tables](../docs/loading-parquet.md#delta-tables) |
 | Loads go on after a rescue | Trade: the rows may no longer match the records of files | `test_a_rescue_voids_a_stage_and_closes_the_tables` |

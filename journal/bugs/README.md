@@ -52,6 +52,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A row whose ignored field names a column is refused as a header](row-is-taken-for-a-header.md)
 - [A topic that begins with a short tombstone stops its first start](short-tombstone-stops-a-first-start.md)
 - [Shared machines that slow down make wide calls late](slow-machines-make-calls-late.md)
+- [The simulator's seed 56 can pass its 300 CPU-seconds under the address sanitizer](seed-56-outlasts-its-limit.md)
 
 ## Fixed in part
 
@@ -280,6 +281,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Describing computed with stand-ins](describing-computes-with-stand-ins.md)
 - [Descriptions of prepared statements filled a node](descriptions-fill-a-node.md)
 - [A difference of two sums in one `double` got `wrong_join`](difference-of-doubles-is-refused.md)
+- [The differential test's service ran out of memory, which counted as a wrong answer](differential-service-outgrows-its-memory.md)
 - [A command with the `--dir` of a stopped copy acts on the original](dir-of-a-copy-acts-on-the-original.md)
 - [After a stall of its disk, an archive leaves some seconds undated](disk-stall-leaves-an-archive-undated.md)
 - [A division by `-0.0` gave the infinity of the other sign](division-by-a-negative-zero.md)
