@@ -90,7 +90,8 @@ class Run:
             return False
         stage = str(begun.ok()["stage"])
         # No swap would end if a delete cancelled it, and this row would stay if a delete did not bar it.
-        assert self.post("deletions", [barred := next(self.numbers)], draw).ok() == {"deleted": 0}
+        barred = next(self.numbers)
+        assert self.post("deletions", [barred], draw).ok() == {"deleted": 0}
         filled = self.post("rows", [*sorted(self.keys()), barred], draw, **{"Tallyhost-Table-Id": stage})
         swapped = self.cluster.retrying("POST", f"{PATH}/stages/{stage}/swap", node=1)
         assert (filled.status, swapped.status) in {(200, 200), (200, 409), (404, 409)}, (filled.body, swapped.body)
