@@ -11,6 +11,6 @@
 **Fix:** A column with a quotient that has an error is checked before it is sorted or matched: two texts that differ must not overlap. Such quotients go through a join and not a list. A sum and its exact opposite add up to zero.
 Not checked are the order within `string_agg` and `array_agg`, and distinct counts and tops that hosts take of their own windows.
 
-**Test:** `test_equal_totals_of_cut_sums_are_equal_or_refused`.
+**Test:** `test_equal_totals_of_cut_sums_are_equal_or_refused`, and an expected failure for lists.
 
 **Cost:** Each such check sorts and unpacks the column's distinct values. Any other column of strings is walked once more.

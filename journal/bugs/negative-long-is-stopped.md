@@ -8,7 +8,7 @@
 
 **Cause:** Beside an unsigned number a `long` is computed as a `size_t`, whose upper half may be a large total or a negative number. The check went by the latest subtraction that passed zero. An explicit cast has no check.
 
-**Fix:** Once any `size_t` has gone below zero in an invocation, the upper half counts as negative. `build` refuses a cast of a `size_t` to a `long`, unless that is plainly small, as a `size()` or the counter of a loop is.
+**Fix:** Once any `size_t` has gone below zero in an invocation, the upper half counts as negative. `build` refuses a cast of a `size_t` to a `long`, unless that is plainly small, as a `size()` or the counter of a loop is. A tester showed that the first rule also passed other variables of a loop's head, durations and enums.
 Still open: a `long` that became negative by signed arithmetic and then gains a `size_t` is stopped. Clang checks no conversion of the left side of `+=`, so the handler sees the same as for a total of three billion.
 
 **Test:** `balance` and `cast_of_a_total` in `test_standard_library.py`, and two expected failures there.

@@ -94,14 +94,25 @@ def test_a_large_table_with_few_divisors_has_an_exact_sum(start_cluster: StartCl
     assert answer(cluster, sql) == [True]
 
 
-def test_equal_totals_of_cut_sums_are_equal_or_refused(cluster: Cluster) -> None:
-    """Each key's payments are refunded. All but the first keep 10, which is also a row's amount."""
+def fill_with_refunds(cluster: Cluster) -> tuple[str, str]:
+    """Each key's payments are refunded. All but the first keep 10. Gives the table, and a WITH of the nets."""
     payments = [row | {"n": "1"} for row in draw_rates(40)]
     refunds = [row | {"amount": str(-Decimal(row["amount"])), "n": "2"} for row in payments]
     kept = [{"amount": amount, "rate": "1", "n": "1", "big": "1"} for amount in ("0", "10", "10", "10")]
     table, _ = fill(cluster, payments + refunds + kept, keys=4)
     net = "sum(amount / rate) filter (where n = 1) + sum(amount / rate) filter (where n = 2)"
-    nets = f"with nets as (select k, {net} as net from {table} group by k)"
+    return table, f"with nets as (select k, {net} as net from {table} group by k)"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list is sorted by texts in which no error is seen")
+def test_equal_totals_of_cut_sums_tie_within_a_list(cluster: Cluster) -> None:
+    _, nets = fill_with_refunds(cluster)
+    for way, right in (("asc", [0, 1, 2, 3]), ("desc", [0, 3, 2, 1])):
+        assert answer(cluster, f"{nets} select array_agg(k order by net, k {way}) from nets") in ([right], "overflow")
+
+
+def test_equal_totals_of_cut_sums_are_equal_or_refused(cluster: Cluster) -> None:
+    table, nets = fill_with_refunds(cluster)
     right: dict[str, list[int]] = {
         "select count(distinct net) from nets": [2],
         "select count(*) from nets group by net order by 1": [1, 3],
