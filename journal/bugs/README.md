@@ -1054,6 +1054,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A standby that answers during a restart breaks the feed](standby-is-taken-for-a-lost-slot.md)
 - [A standby tells PostgreSQL's clients that it is a primary](standby-passes-for-the-primary.md)
 - [A standby on a slow link reads the same segments for ever, and a fast one passes its memory](standby-reads-the-same-segments-for-ever.md)
+- [A promotion took the standby's own stall for the primary's death](standbys-own-stall-passes-for-death.md)
 - [`--if-changed=rotated` doubled a corrected file](standing-option-doubles-a-file.md)
 - [Hosts that are all starved pass their leaders around, and a host that was away gets them back late](starved-hosts-pass-leaders-around.md)
 - [One statement read one partition at two moments](statement-reads-two-moments.md)
@@ -1082,6 +1083,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [Two stray quotes between commas or semicolons swallow the rows between them](stray-quotes-swallow-rows.md)
 - [A node that had lost its log keeps erased results for good, unless someone purges](stray-results-never-go-unasked.md)
 - [A stripped module of an earlier SDK was not named for a rebuild](stripped-module-escapes-the-warning.md)
+- [A partition without a majority made the archive stop writes to the others](stuck-group-paces-the-others.md)
 - [A subquery could not name a key of `ROLLUP`](subquery-misses-the-keys-of-a-rollup.md)
 - [The latest row of one customer, as a subquery, ends with `budget`](subquery-reads-rows-for-all-outer-keys.md)
 - [After a purge, the files of sums confirmed a guess of a filter's value](sums-confirm-a-filters-value.md)

@@ -249,7 +249,9 @@ void Checkpoints::trim(std::uint64_t keep_bytes, std::uint64_t spare_bytes, Room
       of_entries > 1 ? 0 : std::min(kMostBacklogBytes, spare_bytes - std::min(spare_bytes, limits.disk_reserve_bytes));
   store_.trim(keep_bytes / 2, most_bytes, room == Room::ample);
   const std::uint64_t held_bytes = store_.unarchived_bytes();
-  archive_pace_.note_backlog(held_bytes == 0 ? 0 : std::max(of_entries, share(held_bytes, most_bytes)));
+  // A group that the archive cannot take may hold back more entries, which no pace would free.
+  const double of_held_entries = of_entries * share(held_bytes, store_.weight());
+  archive_pace_.note_backlog(std::max(of_held_entries, share(held_bytes, most_bytes)));
 }
 
 bool Checkpoints::release_log(Replica& replica, std::uint64_t keep_bytes, bool damaged) {

@@ -30,6 +30,7 @@ struct ReadMark {
   std::optional<LogIndex> after;   // Where Replicas::read_logs() last began.
   LogIndex through;                // And where it ended.
   Instant until = Instant::min();  // Up to then, the reader counts as being at work.
+  bool is_stuck = false;           // It has taken other groups' entries, and none that it was offered of this one.
 };
 
 // This node's replica of one group: plain state that the parts of Replicas share. Loop thread only.

@@ -26,18 +26,22 @@ replica::ReadMark& mark_of(replica::Replica& replica, const LogCursor& cursor) {
 // A reader is at work if it has moved on, or has all that its last read offered. One that cannot store what it reads is
 // not. One that is still storing says so by asking for nothing. Returns whether this is the archive's next reading.
 bool note_reader(replica::Groups& groups, const std::vector<LogCursor>& cursors, bool asks_nothing, Instant now) {
-  std::vector<replica::ReadMark*> read;
+  std::vector<std::pair<replica::ReadMark*, LogIndex>> read;
   bool has_moved = false;
   bool has_all = true;
   for (const LogCursor& cursor : cursors) {
     replica::Replica* replica = groups.find(cursor.group);
     if (replica == nullptr || !cursor.after) continue;
-    const replica::ReadMark* mark = read.emplace_back(&mark_of(*replica, cursor));
+    const replica::ReadMark* mark = read.emplace_back(&mark_of(*replica, cursor), *cursor.after).first;
     has_moved = has_moved || cursor.after > mark->after;
     has_all = has_all && cursor.after >= mark->through;
   }
   if (!has_moved && !has_all && !asks_nothing) return false;
-  for (replica::ReadMark* mark : read) mark->until = now + kLongestRound;
+  for (const auto& [mark, after] : read) {
+    mark->until = now + kLongestRound;
+    // As without a majority. Slower writes to the other groups would not help it.
+    if (has_moved) mark->is_stuck = after == mark->after && after < mark->through;
+  }
   return (has_moved || has_all) && !asks_nothing && !read.empty() && !*cursors.front().is_of_backup;
 }
 

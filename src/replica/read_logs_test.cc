@@ -50,6 +50,25 @@ TEST(ReadLogs, LargeWritesGiveWayBeforeTheArchiveGetsAGap) {
   EXPECT_GT(refused, 0);
 }
 
+TEST(ReadLogs, AGroupThatTheArchiveCannotTakeHoldsUpNoWriteToAnother) {
+  constexpr GroupId kStuck = group_of(PartitionId(1));
+  Nodes nodes;
+  nodes.world.limits().log_segment_bytes = 32_KiB;
+  nodes.world.limits().log_keep_bytes = 256_KiB;
+  for (const GroupId group : {kGroup, kStuck}) nodes.found(group, {A});
+  std::vector<LogCursor> archive{{kGroup, nodes[A].status(kGroup)->committed},
+                                 {kStuck, nodes[A].status(kStuck)->committed}};
+  ASSERT_TRUE(nodes.write("unread", kStuck));
+  for (int round = 0; round < 100; ++round) {
+    const Result<LogPage> page = nodes.world.await<std::vector<Result<LogPage>>>(
+        [&](auto done) { nodes[A].read_logs(archive, Epoch(UINT64_MAX), 1_MiB, done); })[0];
+    ASSERT_TRUE(page) << page.error().detail;
+    archive[0].after = page->through;
+    for (int entry = 0; entry < 20; ++entry) ASSERT_TRUE(nodes.propose(A, Bytes(3_KiB, 'x'))) << round;
+    nodes.world.run_for(1s);
+  }
+}
+
 class SmallWrites : public testing::Test {
  protected:
   SmallWrites() {

@@ -317,7 +317,7 @@ void Store::trim(std::uint64_t unread_bytes, std::uint64_t backlog_bytes, bool h
   std::uint64_t keep = UINT64_MAX;
   std::uint64_t unarchived = UINT64_MAX;
   for (const auto& [id, replica] : groups_.all()) {
-    if (has_room && env_.loop.now() < replica->archive_mark.until)
+    if (has_room && env_.loop.now() < replica->archive_mark.until && !replica->archive_mark.is_stuck)
       unarchived = std::min(unarchived, segment_to_hold(*replica, replica->archive_mark.after, backlog_bytes));
     needed = std::min(needed, first_needed_segment(*replica));
     for (const ReadMark& mark : {replica->archive_mark, replica->backup_mark}) {

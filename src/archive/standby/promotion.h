@@ -16,17 +16,24 @@ class Promotion {
 
   // One reading, which began and ended at these times. `is_asked` is as of its beginning.
   void note_head(const Stretch& stretch, Instant began, Instant ended, bool is_asked);
-  void note_mark(Instant now) { marked_at_ = now; }
-  void note_life(Instant now) { heard_at_ = now; }
+  void note_mark(Instant now) { silence_ = {now}; }
+  void note_life(Instant now) { unheard_ = {now}; }
   // The standby has applied that stretch, and has this catalog of the primary's. An error says what it waits for.
   Result<Step> next(const Stretch& stretch, const Catalog& primary, bool awaits_primary) const;
 
  private:
+  // Counts only the time in which the standby kept looking, not that of its own pauses and outages.
+  struct Watch {
+    Instant until;
+    Duration length{};
+    void extend(Instant now);
+  };
+
   Duration silence_of_the_dead() const;
 
   std::optional<Epoch> goal_;
-  std::optional<Instant> marked_at_;
-  std::optional<Instant> heard_at_;
+  std::optional<Watch> silence_;  // Of the head, since the mark.
+  std::optional<Watch> unheard_;  // Since the primary last answered a call.
   Epoch written_;
   Instant written_by_;  // The head has stayed the same from then,
   Instant same_until_;  // up to here.
