@@ -38,6 +38,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 
 - [Only a purge shortens an archive](archive-has-no-retention.md)
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
+- [A delete that a swap interrupts counts too few rows](delete-across-a-swap-counts-too-few.md)
 - [A partition that fails during a swap holds up its whole table](failed-partition-holds-up-a-swap.md)
 - [A table whose drop a rescue has forgotten gives `500`](forgotten-drop-gives-500.md)
 - [A harmless late change stops the follower of a compacted, transactional topic](commit-marker-passes-for-compaction.md)

@@ -232,7 +232,9 @@ Result<Outcome> change_once(Contents& contents, Contents::UserTable& user, const
 }
 
 // Also for a repeat, whose first try may have come before the stage. An abandoned one is gone.
-Result<> erase_from_stage(Contents& contents, const DeleteRows& erase) {
+Result<> erase_from_stage(Contents& contents, DeleteRows erase) {
+  // The versions of its rows must not hold for the table, which may never get them.
+  erase.first_generation.set(3, *erase.stage);
   auto* const stage = contents.tables.find(*erase.stage);
   if (stage == nullptr || !TH_TRY(change(contents, *stage, erase))) return {};
   return contents.deleted.bar(stage->rows.shape(), erase.partition_keys,

@@ -282,6 +282,53 @@ def test_a_delete_that_a_stage_finds_stored_in_part_takes_all_its_rows_from_it(c
     assert table.keys() == [0, 60]
 
 
+def test_no_delete_bars_the_later_changes_of_a_mirrors_source(cluster: Cluster) -> None:
+    table = Table(cluster)
+    stage = table.begin("?mirror=orders")
+    table.erase(1, "partition key")
+    assert refusal(table.swap(stage)) == (409, "stage_gone")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a copy may bring later changes of the row")
+def test_a_copy_outlasts_a_delete(cluster: Cluster) -> None:
+    table = Table(cluster)
+    stage = table.begin("?mirror=orders")
+    table.erase(1, "primary key")
+    if refusal(table.swap(stage)) == (409, "stage_gone"):
+        pytest.fail("the delete has cancelled it")
+
+
+@pytest.mark.parametrize("by", ["primary key", "partition key"])
+def test_an_abandoned_stage_leaves_no_versions(cluster: Cluster, by: str) -> None:
+    table = Table(cluster)
+    table.send("rows", [1]).ok()
+    stage = table.begin()
+    table.send("rows", [1, 2], version=900, tallyhost_table_id=stage).ok()
+    assert [table.erase(key, by)["deleted"] for key in (1, 2)] == [1, 0]
+    cluster.retrying("DELETE", f"{table.path}/stages/{stage}").ok()
+    assert table.send("rows", [1]).ok()["stale"] == 1
+    assert table.send("rows", [1, 2], version=2).ok()["inserted"] == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it starts anew in the new table")
+def test_a_delete_across_a_swap_counts_all_its_rows(cluster: Cluster) -> None:
+    table = Table(cluster, {key: value for key, value in SCHEMA.items() if key != "version_by"})
+    table.send("rows", range(60)).ok()
+    stage = table.begin()
+    table.send("rows", range(60), tallyhost_table_id=stage).ok()
+
+    def piece(keys: Any, turn: int, key: str) -> Response:
+        return table.send(f"deletions?turn={turn}", keys, tallyhost_losses="0", idempotency_key=key)
+
+    piece([0], 20, "rival").ok()
+    assert refusal(piece(range(1, 60), 10, "cut")) == (409, "overtaken")
+    table.swap(stage).ok()
+    deleted = piece(range(1, 60), 30, "cut").ok()["deleted"]
+    assert table.keys() == []
+    if deleted != 59:
+        pytest.fail(f"it counts {deleted} of its 59 rows")
+
+
 def test_writes_that_race_a_replacement_are_refused_or_kept(cluster: Cluster) -> None:
     """Only those from before the stage opened are replaced. None gets an error that asks for a retry."""
     table, is_open, numbers = Table(cluster), threading.Event(), itertools.count(1)

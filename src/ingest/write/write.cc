@@ -218,16 +218,16 @@ void Write::go_by(const Catalog& catalog, bool is_confirmed) {
   stage_ = stage != nullptr ? std::optional(stage->table) : std::nullopt;
 }
 
-// A stage numbers rows without a key anew, has records of its own for its sources, and may have another schema.
+// A stage numbers rows without a key anew, has records of its own for its sources, and may have another schema. A
+// mirror's copy also brings changes that its source has made after the delete.
 bool Write::erases_from_stage() const {
   if (request_.kind == WriteKind::insert || level_ < kPinningLevel || !stage_ || stage_->id == table_->id) return false;
   const Schema& schema = stage_->schema;
-  if (schema != table_->schema || record()) return false;
+  if (schema != table_->schema || record() || !stage_->mirror->empty()) return false;
   const std::optional<NumberingColumns> numbers = numbering_columns(schema);
   if (!numbers) return true;
   const std::size_t key = position_of(schema, schema.partition_by);
-  return request_.kind == WriteKind::delete_key && stage_->mirror->empty() && key != numbers->row &&
-         key != numbers->digest;
+  return request_.kind == WriteKind::delete_key && key != numbers->row && key != numbers->digest;
 }
 
 void Write::start_over() {
