@@ -15,3 +15,6 @@
 **Cost:** One load for each tick of that timer.
 
 **What failed:** The test had been moved to cores of its own after an earlier failure, which hid the cause. A first version of the new test passed without the fix: its call failed so soon that the withdrawal came during the order's short trial.
+
+**Later:** The same test counted 10,040 rows in a run at a load of 200, and this time was itself wrong. Its failing row lay in the last partition. A host that leads that one and another runs the other to its end first, before the call has failed: with one node stopped, 35 rows in every call, on the old build too.
+The count fits a leader that had moved for 284 of the 300 calls, though the nodes' logs were gone. The row is now in the first partition, where the count is 0 also with a moved leader. The calls and the bound are as they were.

@@ -56,7 +56,8 @@ def wasm(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 
 def serve(start_cluster: StartCluster, wasm: Path) -> Cluster:
-    rows = (Payment(n, n, amount=1 if n else 1000) for n in range(100))
+    """The large amount is in partition 0, which a host runs first whichever others it leads."""
+    rows = (Payment(n, n, amount=1000 if n == 1 else 1) for n in range(100))
     cluster = payments.serve(start_cluster(partitions=3), wasm, rows)
     cluster.await_healthy()
     return cluster
