@@ -18,6 +18,7 @@ The last is two known steps on shards that do not overlap: a move and a first re
 ## What it gains
 
 By calculation a host of four partitions that borrows a fifth does a fifth of the first readings that it did, plus a move of about 10 µs each. It reads the disk only for that partition. A second loan starts from the windows of the five.
+**That gain is not measured.** With a year of rows on 300 machines, 82% of the peak was on time just after a restart with it, and 84% before without it. There the new partition's own first readings [wait for the disk](bugs/a-cold-taker-makes-calls-late.md).
 A call for all of a host's partitions may also start from the window of a call for at least half of them.
 
 ## What is left
