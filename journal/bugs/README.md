@@ -606,6 +606,8 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [The cap on services' memory kept deployed services from loading](memory-cap-unloads-deployed-services.md)
 - [The menu's file kept erased keys](menu-keeps-erased-keys.md)
 - [After `version_by` is taken off and put back, an old deleted version drops a live row](old-deleted-version-drops-a-live-row.md)
+- [A primary that had lost all holders of its catalog passed for dead](primary-without-its-catalog-passes-for-dead.md)
+- [A missing segment kept `promote --without-archive` waiting for ever](repeated-cut-blocks-a-promotion.md)
 - [A standby stayed behind a segment that its link never carried whole](segment-never-outlasts-the-link.md)
 - [One body of short rows takes all its replicas past `memory`](short-rows-outgrow-memory.md)
 - [Where syncs take 100 ms, a rebuild or a base takes minutes](slow-syncs-stall-a-rebuild.md)
@@ -1180,6 +1182,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A row whose move 0.7.0's follower had half done was doubled](upgrade-doubles-a-half-moved-row.md)
 - [The upgrade does not mend a catalog that an earlier release's rescue froze](upgrade-leaves-a-frozen-catalog-split.md)
 - [An upgrade step doubled rotated logs](upgrade-note-doubles-rotated-logs.md)
+- [The test of an upgrade counted a deposed keeper's base](upgrade-test-counts-a-deposed-base.md)
 - [After an upgrade, a purge left erased results on nodes that their group had left before it](upgraded-node-keeps-erased-results.md)
 - [A follower keeps the rows of a Delta file that was rewritten and vacuumed while it was down](vacuumed-rewrite-is-missed.md)
 - [Three kinds of valid module could not be deployed](valid-modules-are-refused.md)

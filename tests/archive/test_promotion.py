@@ -178,6 +178,33 @@ def test_a_lost_archive_leaves_no_part_of_a_replacement(sites, s3):
     assert sites.promoted_edition() in (1, 2)
 
 
+def test_a_missing_segment_after_a_point_blocks_no_promotion_without_the_archive(start_cluster, tmp_path):
+    sites = Sites(start_cluster, tmp_path)
+    await_current(sites.standby)
+    sites.standby.down()
+    for n in (100, 101):
+        before = set(sites.archive.glob("logs/*/*/*"))
+        epoch = int(sites.primary.retrying("POST", "/v1/tables/notes/rows", [note(n)]).headers["tallyhost-epoch"])
+        # Not by `archive start`: a change of the catalog would have the standby store its cursor.
+        eventually(lambda epoch=epoch: (sites.primary.status()["archive"]["epoch"] or 0) >= epoch, "the archive")
+    sites.primary.kill(1)
+    for segment in set(sites.archive.glob("logs/*/*/*")) - before:
+        segment.unlink()
+    sites.standby.up()
+    sites.standby.retrying("POST", "/v1/standby/promotion", {"without_archive": True}).ok()
+    eventually(lambda: sites.standby.status()["standby"]["state"] == "promoted", "the promotion")
+    assert numbers(sites.standby) == set(range(101))
+
+
+def test_a_primary_that_confirms_writes_without_its_catalog_is_not_taken_for_dead(start_cluster, tmp_path):
+    primary = start_cluster(nodes=7, partitions=1, limits={"token_lease": "10min"})
+    standby = start_cluster(nodes=1, partitions=1)
+    primary.cli("archive", "start", tmp_path / "archive")
+    standby.cli("restore", tmp_path / "archive", "--follow")
+    primary.kill(*primary.await_healthy()["catalog"]["replicas"])
+    assert "the primary still runs" in standby.cli("promote", check=False).stderr
+
+
 def test_a_backlog_is_fetched_once_and_only_beginnings_are_read_ahead(sites):
     sites.far.is_up.clear()
     for _ in range(12):

@@ -49,6 +49,7 @@ def test_an_upgrade_under_load_can_be_taken_back_until_it_is_finished(start_clus
     cluster = start_cluster(partitions=4)
     ledger = Ledger(cluster)
     cluster.cli("archive", "start", tmp_path / "archive")
+    bases = set((tmp_path / "archive" / "bases").iterdir())  # A keeper that was deposed may have left one more.
     first = cluster.call("risk/summary", ALL_TIME, key="first").body
     with Traffic(ledger) as traffic:
         roll(NEXT, cluster, [1, 2], traffic)
@@ -79,7 +80,7 @@ def test_an_upgrade_under_load_can_be_taken_back_until_it_is_finished(start_clus
     assert cluster.call("risk/summary", ALL_TIME, key="first").body == first
     assert not any("unreadable message" in cluster.log(node) for node in cluster.ids)
     run(NEXT, cluster, "archive", "stop").check_returncode()
-    assert len(list((tmp_path / "archive" / "bases").iterdir())) == 1
+    assert set((tmp_path / "archive" / "bases").iterdir()) == bases
 
     old = start_cluster(nodes=1, partitions=4)
     assert "too old" in old.cli("restore", tmp_path / "finished", check=False).stderr

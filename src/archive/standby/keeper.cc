@@ -162,7 +162,8 @@ void StandbyKeeper::watch_follower() {
 
 void StandbyKeeper::spread_time(std::int64_t time_us) {
   trouble_.clear();
-  failed_at_.reset();
+  // A new follower takes the cuts since the stored cursor again, which is no progress.
+  if (time_us > context_.cluster.standby_time_us()) failed_at_.reset();
   const Catalog& catalog = *context_.cluster.catalog();
   context_.cluster.note_standby_time(catalog.version, time_us);
   for (const NodeId node : catalog.current_nodes()) {

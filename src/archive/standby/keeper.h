@@ -39,7 +39,8 @@ class StandbyKeeper {
   std::unique_ptr<Follower> follower_;
   Instant retry_at_;
   std::string trouble_;
-  // Of a promotion without the archive, since its last cut: the latest failure, and the time that failures have taken.
+  // Of a promotion without the archive, since its last new cut: the latest failure, and the time that failures have
+  // taken.
   std::optional<Instant> failed_at_;
   Duration held_for_{};
   Instant unasked_at_;  // No such promotion had been asked for then.

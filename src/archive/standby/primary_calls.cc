@@ -3,8 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 
+#include "base/contains.h"
+
 namespace th::archive {
 namespace {
+
+constexpr std::size_t kMostOthers = 8;
 
 std::string name_of(ClusterId cluster, std::optional<std::uint64_t> label) {
   return fmt::format("{:016x}/{}", cluster.value, label ? fmt::format("{:016x}", *label) : "");
@@ -20,7 +24,12 @@ std::optional<std::string> answer_standby(std::string_view standby_of, ClusterId
 void call_primary(Env& env, const HeaderFetcher& fetch, const Catalog& primary, std::uint64_t label, Duration timeout,
                   Fn<void(LifeSign)> done) {
   std::vector<std::string> urls;
-  for (const NodeId node : primary.holders(kCatalogGroup)) {
+  std::vector<NodeId> nodes = primary.holders(kCatalogGroup);
+  const std::vector<NodeId> all = primary.current_nodes();
+  for (std::size_t turn = 0; turn < kMostOthers && !all.empty(); ++turn) {
+    if (const NodeId node = all[turn * all.size() / kMostOthers]; !contains(nodes, node)) nodes.push_back(node);
+  }
+  for (const NodeId node : nodes) {
     if (const auto found = primary.nodes.find(node); found != primary.nodes.end())
       urls.push_back(std::string(absl::StripSuffix(found->second.profile.url, "/")) + "/healthz");
   }

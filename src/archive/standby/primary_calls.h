@@ -31,7 +31,8 @@ struct LifeSign {
   std::optional<Duration> look_age;
 };
 
-// Asks the holders of the primary's catalog. Loop thread only.
+// Asks the holders of the primary's catalog, and a few other nodes, which confirm writes for a while without them.
+// Loop thread only.
 void call_primary(Env& env, const HeaderFetcher& fetch, const Catalog& primary, std::uint64_t label, Duration timeout,
                   Fn<void(LifeSign)> done);
 
