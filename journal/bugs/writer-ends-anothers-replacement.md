@@ -13,3 +13,5 @@
 **Test:** `test_only_its_owner_and_admins_can_end_a_stage`.
 
 **Cost:** One field. After a killed load, another principal waits for the end of its lease, 20 s. Another writer can still send rows to a stage, as it can to the table afterwards.
+
+**What failed:** At first a follower with another principal could not take over from one that was copying, as the tester of the fix found. So any writer may still begin a copy of the same source over another's, as it may end the mirror (`test_another_principal_takes_over_the_copy_of_a_source`).

@@ -124,6 +124,7 @@ Result<> check_stage_owner(const Catalog& catalog, const CatalogChange& change, 
       [&]<class Change>(const Change& one) -> Result<> {
         if constexpr (std::is_same_v<Change, BeginStage>) {
           if (!foreign_stage(one.name)) return {};
+          if (!one.mirror.empty() && one.mirror == *catalog.stage_of(one.name)->table.mirror) return {};  // A takeover.
           return fail(Code::conflict, "being_replaced",
                       "another principal is replacing table {}; run this again once that has ended", one.name);
         } else if constexpr (std::is_same_v<Change, RenewStage> || std::is_same_v<Change, SwapStage> ||

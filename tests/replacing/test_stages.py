@@ -52,6 +52,16 @@ def test_only_its_owner_and_admins_can_end_a_stage(cluster: Cluster) -> None:
     assert table.counts() == {1: ROWS}
 
 
+def test_another_principal_takes_over_the_copy_of_a_source(cluster: Cluster) -> None:
+    table = Table(cluster)
+    first, second = (token_with(cluster, name, {"write": [table.name]}) for name in ("first", "second"))
+    stage = table.stage(1, "?mirror=orders", token=first)
+    assert refusal(table.try_to_begin("?mirror=other", token=second)) == (409, "being_replaced")
+    table.stage(2, "?mirror=orders", token=second).swap().ok()
+    assert refusal(stage.swap()) == (409, "stage_gone")
+    assert table.counts() == {2: ROWS}
+
+
 VOIDINGS: dict[str, tuple[Callable[[Table, Stage], object], int]] = {
     "a purge": (lambda table, _: table.send("POST", "/purge").ok(), ROWS),
     "an alteration": (lambda table, _: table.send("PUT", "", WIDER).ok(), ROWS),
