@@ -136,6 +136,17 @@ The scripts that showed the losses, wrong answers and holes of 3032c238 and of b
 
 Five more pass only because their option is refused. Copies without it are right, or use `--replace`, which brings the file's values back as it says.
 
+## Tests since 2a03e4fb
+
+A model that had written none of these changes read each altered or removed check up to eeed027e, and ran none. All but these are as strict.
+
+| Check | Verdict |
+|---|---|
+| `test_the_table_equals_its_source_or_the_follower_stops` | **Restored.** It excused a dropped partition beside any `TRUNCATE` of that round, and now only before one |
+| `test_drawn_schemas` | Its seeds draw other steps, with purges and rescues. It refilled the table after a rescue without comparing it, and now compares |
+| `test_calls_that_have_failed_leave_no_work_on_the_hosts` | **It reaches less.** [Its failing row moved](bugs/withdrawn-function-runs-on.md), so no host runs another partition to its end first. The bound is the same |
+| `test_an_upgrade_under_load_can_be_taken_back_until_it_is_finished` | As strict about the upgrade. It no longer shows that `archive start` leaves one base |
+
 ## Contradictions
 
 | Id | The one thing that the pages say |
