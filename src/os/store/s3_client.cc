@@ -170,7 +170,6 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
 
   curl_off_t size_bytes = 0;
   curl_easy_getinfo(curl, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &size_bytes);
-  if (status == 206 && !whole_bytes) return fail(Code::io, "s3", "its answer does not say how large the object is");
   // A POST may fail after its status has been sent.
   if (status / 100 != 2 || (method == "POST" && response.body.contains("<Error>")))
     return refusal(status, response.body);
@@ -179,7 +178,7 @@ Result<S3Client::Response> S3Client::send_once(const Request& request, CURL* cur
   if (curl_header* id = nullptr; curl_easy_header(curl, "x-amz-version-id", 0, CURLH_HEADER, -1, &id) == CURLHE_OK)
     has_met_versions_ = true;
   response.size_bytes = whole_bytes.value_or(size_bytes);
-  response.is_range = status == 206;
+  response.is_range = whole_bytes.has_value();
   response.was_repeated = sendings > 1;
   return response;
 }

@@ -28,7 +28,7 @@ class S3Client {
     Bytes body;
     std::string etag;
     std::uint64_t size_bytes = 0;  // Of the whole object, also for HEAD or a range.
-    bool is_range = false;
+    bool is_range = false;         // And the answer names the size of the whole.
     bool was_repeated = false;
   };
 

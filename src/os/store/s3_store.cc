@@ -221,6 +221,7 @@ class S3Store final : public ExternalStore {
 
   // An object may be larger than what the link carries between two breaks, so no byte of it is fetched twice.
   Result<Bytes> get_rest(const std::string& key, S3Client::Response object) {
+    if (!object.is_range && object.body.size() == kAheadBytes + 1) return TH_TRY(client_->send({.key = key})).body;
     while (object.is_range && object.body.size() < object.size_bytes) {
       const std::string range = fmt::format("Range: bytes={}-", object.body.size());
       Result<S3Client::Response> part =
