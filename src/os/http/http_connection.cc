@@ -4,8 +4,8 @@
 
 #include "base/memory_account.h"
 #include "os/http/response_writer.h"
+#include "os/loop/allocator.h"
 #include "os/net/sockets.h"
-#include "os/process/memory_watch.h"
 #include "pgwire/messages.h"
 
 namespace th {

@@ -14,6 +14,7 @@ namespace {
 constexpr std::uint64_t kMemoryForAnArena = 512_MiB;
 
 std::uint64_t most_arenas = UINT64_MAX;
+std::atomic<std::uint64_t> room_beside_work = UINT64_MAX;
 
 }  // namespace
 
@@ -23,6 +24,10 @@ bool has_jemalloc() { return mallctl != nullptr; }
 void give_back_freed_pages() {
   if (has_jemalloc()) mallctl("arena.4096.purge", nullptr, nullptr, nullptr, 0);
 }
+
+bool is_short_of_memory(std::uint64_t more_bytes) { return more_bytes >= room_beside_work; }
+
+void set_room_beside_work(std::uint64_t room_bytes) { room_beside_work = room_bytes; }
 
 void fit_arenas_to(std::uint64_t memory_bytes) {
   most_arenas = std::max<std::uint64_t>(memory_bytes / kMemoryForAnArena, 1);

@@ -17,12 +17,7 @@ namespace {
 constexpr Duration kShortestPause = 15ms;
 constexpr Duration kLongestPause = 100ms;
 
-// NOLINTNEXTLINE(cppcoreguidelines-avoid-non-const-global-variables)
-std::atomic<std::uint64_t> room_beside_work = UINT64_MAX;
-
 }  // namespace
-
-bool is_short_of_memory(std::uint64_t more_bytes) { return more_bytes >= room_beside_work; }
 
 std::uint64_t resident_bytes() {
   std::uint64_t mapped_pages = 0;
@@ -57,7 +52,7 @@ MemoryWatch::MemoryWatch(std::uint64_t memory_bytes, Metrics& metrics) {
       const std::uint64_t resident = resident_bytes();
       const std::uint64_t aim = memory_bytes - memory_bytes / 8;
       const bool has_work = has_jemalloc() && account.leased_bytes() > memory_bytes / 16;
-      room_beside_work = has_work ? aim - std::min(aim, resident) : UINT64_MAX;
+      set_room_beside_work(has_work ? aim - std::min(aim, resident) : UINT64_MAX);
       never.wait_for(lock, stop, resident > memory_bytes / 2 ? kShortestPause : kLongestPause, [] { return false; });
     }
   });

@@ -7,9 +7,6 @@
 namespace th {
 
 std::uint64_t resident_bytes();
-// Whether so much more would take the process into the eighth of its memory that is to stay free, while running work
-// holds some. That passes, so what takes no lease should be refused meanwhile. Safe from any thread.
-bool is_short_of_memory(std::uint64_t more_bytes = 0);
 
 // Bounds the process's MemoryAccount, and reviews it on a thread of its own, since shrinking a cache blocks.
 class MemoryWatch {
