@@ -40,6 +40,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A purge's base stays on a full disk after a change of keeper](base-without-a-head-keeps-the-disk-full.md)
 - [A delete that a swap interrupts counts too few rows](delete-across-a-swap-counts-too-few.md)
 - [A partition that fails during a swap holds up its whole table](failed-partition-holds-up-a-swap.md)
+- [`load` does not cut an update that is too large when whole](load-does-not-cut-an-update.md)
 - [A table whose drop a rescue has forgotten gives `500`](forgotten-drop-gives-500.md)
 - [A harmless late change stops the follower of a compacted, transactional topic](commit-marker-passes-for-compaction.md)
 - [Each migration makes a follower's copy start over](each-migration-cancels-a-copy.md)
@@ -65,6 +66,7 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A restored cluster took its original's slot in PostgreSQL](drill-takes-the-originals-slot.md)
 - [Equal totals of cut sums fell into different groups](equal-totals-of-cut-sums-differ.md)
 - [Many tables in many partitions take memory that nothing counts](idle-tables-outgrow-memory.md)
+- [A follower without a spare WAL sender copied without end](copies-without-a-spare-sender.md)
 - [A body of 60 MiB for one key takes nodes of 512 MiB past `memory`](large-share-outgrows-a-small-node.md)
 - [Deleting a large key on a tight disk stops its partition](large-delete-on-a-tight-disk-stops-its-partition.md)
 - [A LIMIT without an order was refused beside a window or a second source](limit-beside-a-window-is-refused.md)

@@ -14,4 +14,4 @@
 
 **Cost:** Such a body gets `413` on small nodes.
 
-**What failed:** Nothing was built for the rest, which needs each node's memory in the catalog, and the standby's at its primary.
+**What failed:** To lower the limit of an update's whole rows too [stopped `load`](load-does-not-cut-an-update.md). Nothing was built for the rest, which needs each node's memory in the catalog, and the standby's at its primary.

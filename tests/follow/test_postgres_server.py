@@ -7,6 +7,7 @@ import signal
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -14,8 +15,8 @@ from urllib.parse import urlsplit
 import pytest
 from exports import table_rows
 from harness import PATIENCE_S, Cluster, eventually
-from pairs import PARTITIONED, PLAIN, Pair, migrated_unwatched, server
-from servers import Postgres, following, needs_postgres_18, rejects_in
+from pairs import PARTITIONED, PLAIN, TWO_ROWS, Pair, migrated_unwatched, server
+from servers import Postgres, catches_up, following, needs_postgres_18, rejects_in
 
 __all__ = ["server"]
 
@@ -104,6 +105,44 @@ def test_a_copy_needs_no_spare_slot(cluster: Cluster, server: Postgres) -> None:
             from generate_series(1, (select {spare} from pg_replication_slots)) n;
             insert into $ values (1, 1, 1); vacuum full $""")
         pair.check_copied(follower)
+
+
+@pytest.fixture
+def one_sender() -> Iterator[Postgres]:
+    with contextlib.closing(Postgres()) as small:
+        small.run("alter system set max_wal_senders = 1")
+        small.stop(signal.SIGINT)
+        small.start()
+        yield small
+
+
+def test_a_copy_needs_no_spare_sender(cluster: Cluster, one_sender: Postgres) -> None:
+    pair = Pair(cluster, one_sender, definition=f"{PARTITIONED}; {TWO_ROWS}")
+    with pair.follow() as follower:
+
+        def copies() -> int:
+            return follower.said().count("Copying")
+
+        follower.await_following()
+        pair.run("update $ set step = 3; vacuum full $; update $ set step = 4 where id = 1")
+        follower.until(lambda: "Following" in follower.said().partition(" anew, as ")[2] or copies() > 5)
+        assert copies() <= 5, follower.said()
+        pair.check_copied(follower)
+        pair.run("truncate $_old")
+        assert not pair.catches_up(follower)
+        assert "--copy-again" in follower.failure()
+        assert len(table_rows(cluster, pair.name)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the copy's transaction holds the only sender")
+def test_a_change_lets_its_row_in_without_a_spare_sender(cluster: Cluster, one_sender: Postgres) -> None:
+    pair = migrated_unwatched(cluster, one_sender, PLAIN, "")
+    cluster.retrying("POST", f"/v1/tables/{pair.name}/deletions", [{"account": 1, "id": 6}]).ok()
+    pair.run("update $ set step = 2; alter table $ alter step type bigint")
+    with pair.follow() as follower:
+        follower.await_following()
+        if catches_up(cluster, pair.name, follower) and len(table_rows(cluster, pair.name)) < 2:
+            pytest.fail(follower.said())
 
 
 def test_only_a_later_start_waits_for_the_server(cluster: Cluster, server: Postgres) -> None:

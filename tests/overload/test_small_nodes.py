@@ -78,11 +78,12 @@ def test_a_drain_ends_though_no_node_can_load_every_service(start_cluster, tmp_p
 
 def create_texts(cluster):
     columns = [{"name": name, "type": kind} for name, kind in (("k", "int64"), ("i", "int64"), ("s", "string"))]
+    columns.append({"name": "n", "type": "int64", "nullable": True})
     cluster.create_table("texts", {"columns": columns, "partition_by": "k", "primary_key": ["k", "i"]})
 
 
-def post_a_share(cluster, node, mib):
-    body = "k,i,s\n" + "".join(f"1,{number},{'x' * 1020}\n" for number in range(mib * 1024))
+def post_a_share(cluster, node, mib, first=0):
+    body = "k,i,s\n" + "".join(f"1,{first + number},{'x' * 1020}\n" for number in range(mib * 1024))
     return cluster.retrying("POST", "/v1/tables/texts/rows", body, headers={"Content-Type": "text/csv"}, node=node)
 
 
@@ -93,6 +94,33 @@ def test_a_small_node_refuses_a_share_that_it_cannot_hold(start_cluster):
         refused = post_a_share(cluster, 1, mib=33)
         assert (refused.status, refused.json()["reason"]) == (413, "partition_bytes")
         assert post_a_share(cluster, 1, mib=31).ok()["inserted"] == 31 * 1024
+
+
+def update_one_key(cluster, folder, mib):
+    """Loads a small file that changes so many MiB of rows."""
+    for half in range(2):
+        post_a_share(cluster, 1, mib // 2, first=half * mib * 512).ok()
+    (folder / "n.csv").write_text("k,i,n\n" + "".join(f"1,{number},5\n" for number in range(mib * 1024)))
+    return cluster.cli("load", "texts", folder / "n.csv", "--on-conflict=update", check=False)
+
+
+def test_a_small_node_takes_as_large_an_update_as_any(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, partitions=1)
+    create_texts(cluster)
+    with with_less_memory(cluster, 1):
+        loaded = update_one_key(cluster, tmp_path, mib=40)
+        assert loaded.returncode == 0, loaded.stderr
+        assert f"{40 * 1024} updated" in loaded.stdout.replace(",", "")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a piece is cut by the size of its file alone")
+def test_a_load_cuts_an_update_that_is_too_large_when_whole(start_cluster, tmp_path):
+    cluster = start_cluster(nodes=1, partitions=1)
+    create_texts(cluster)
+    loaded = update_one_key(cluster, tmp_path, mib=66)
+    if "too large when whole" in loaded.stderr:
+        pytest.fail(loaded.stderr)
+    assert loaded.returncode == 0, loaded.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no node knows the memory of the others")

@@ -4,6 +4,31 @@
 #include "cli/follow/pg_catalog.h"
 
 namespace th::follow {
+namespace {
+
+constexpr Duration kLongestWaitForSender = 10s;
+
+// If the server has no sender of its log to spare, `session` gives up its own. It then takes only SQL, and keeps its
+// marks.
+Result<PgConnection> open_reader(PgConnection& session, const std::string& url) {
+  Result<PgConnection> reader = PgConnection::open(url);
+  if (reader || !reader.error().retryable()) return reader;
+  PgConnection heir = TH_TRY(PgConnection::open(url, PgConnection::Use::only_sql));
+  std::ignore = TH_TRY(
+      heir.run("SELECT pg_advisory_lock_shared(classid::int, objid::int) FROM pg_locks WHERE locktype = 'advisory' "
+               "AND objsubid = 2 AND pid = {}",
+               session.pid()));
+  std::ignore = TH_TRY(session.run("SELECT"));  // So both have reached one run of the server.
+  session = std::move(heir);
+  for (const Clock::time_point end = Clock::now() + kLongestWaitForSender;
+       !reader && !is_stopping() && Clock::now() < end;) {
+    pause_for(100ms);
+    reader = PgConnection::open(url);
+  }
+  return reader;
+}
+
+}  // namespace
 
 std::unexpected<Error> PgPruningCheck::in_doubt(std::string_view cause) const {
   if (has_lost_partition_) return partition_gone(look_);
@@ -46,7 +71,7 @@ Result<> PgPruningCheck::compare(const std::string& url, PgRowCount copied) {
     if (change == nullptr || !std::exchange(is_of_no_part, false) || change->relation != look_.table) return {};
     return partition_gone(look_);
   };
-  PgConnection reader = TH_TRY(PgConnection::open(url));
+  PgConnection reader = TH_TRY(open_reader(session_.connection, url));
   TH_TRY(read_log_again(
       reader, earlier_, position_,
       [&](const pg::Message& message) -> Result<bool> {

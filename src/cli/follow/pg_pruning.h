@@ -17,7 +17,7 @@ class PgPruningCheck {
   Result<> check_log_is_kept() const;
   // Within the copy's transaction.
   Result<> count_new_parts(const std::string& url);
-  // After that.
+  // After that. The session's connection may then take only SQL.
   Result<> compare(const std::string& url, PgRowCount copied);
 
  private:

@@ -367,7 +367,7 @@ Result<std::vector<Proposal>> Write::split_rows(const Limits& limits) {
       const std::uint64_t share = std::max<std::uint64_t>(most_bytes * count / total_rows, rows.size());
       UpdateRows update{.rows = std::move(rows),
                         .given = std::move(given[at]),
-                        .most_bytes = std::min({share, share_bytes, EncodedRows::kMostBytes})};
+                        .most_bytes = std::min({share, limits.body_bytes, EncodedRows::kMostBytes})};
       update.fills.set(level_, fills_);
       TH_CHECK(*update.fills == fills_);
       update.fills_unless_older.set(level_, fills_);
