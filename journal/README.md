@@ -12,8 +12,9 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [waves.md](waves.md) | how calls share their messages to hosts | Current |
 | [relays.md](relays.md) | a tree that merges on the way up, its fence, and the tail on 300 machines | Current |
 | [relay-turns.md](relay-turns.md) | a relay for each wave, slowing down for one swamped host, and why builds use no profile | Current |
-| [month-on-300.md](month-on-300.md) | where the time goes at the peak on 300 machines, beside a bare fan-out | Current |
-| [where-the-time-goes.md](where-the-time-goes.md) | the same for 0.9.0, with all 40 billion rows | Current for the load, the disks and faults |
+| [year-on-300.md](year-on-300.md) | where the time goes with 40 billion rows on 300 machines, and the promises at that size | Current |
+| [month-on-300.md](month-on-300.md) | the same with a month of rows, which fits the hosts' memory | Current |
+| [where-the-time-goes.md](where-the-time-goes.md) | the same for 0.9.0, with all 40 billion rows | Replaced by [year-on-300.md](year-on-300.md) |
 | [first-full-size-run.md](first-full-size-run.md) | the same before lending, witnesses and riding writes | Replaced by [where-the-time-goes.md](where-the-time-goes.md) |
 | [messages-on-a-host.md](messages-on-a-host.md) | where a real host's core goes, and waves that carry the fence and small writes | Current |
 | [fewer-messages.md](fewer-messages.md) | a gateway's cost for each part, heartbeats at half pace, and a cut that heals link by link | Current |
@@ -212,6 +213,7 @@ The [glossary](../docs/glossary.md#words-of-the-code) explains the words that th
 | [promise-check-0.8.md](promise-check-0.8.md) | each promise, and its verdict during the fixes of 0.8.0 |
 | [promise-check-0.9.md](promise-check-0.9.md) | the same for 0.9.0, with swaps, stored sums, the standby and changes of columns |
 | [promise-check-0.10.md](promise-check-0.10.md) | the same for the fixes of 0.10.0, and the tests that changed with them |
+| [promise-check-0.10-again.md](promise-check-0.10-again.md) | the same after its later fixes, with a verdict on each promise |
 | [tests-that-failed-now-and-then.md](tests-that-failed-now-and-then.md) | their causes, and how often each has passed in a row |
 | [weakened-checks.md](weakened-checks.md) | tests and promises that had become weaker, each with its verdict |
 | [weakened-promises.md](weakened-promises.md) | what 0.9.0 promised less than 0.8.0, and whether that is restored or a trade |

@@ -1235,3 +1235,4 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A hand-over makes calls late if the hosts' files exceed their memory](a-cold-taker-makes-calls-late.md)
 - [A host that borrowed a leader became the last](a-borrower-adds-up-all-its-windows-again.md)
 - [The counts of cuts took up to 0.8 MB for each partition and table](counts-of-cuts-take-memory.md)
+- [A write to all partitions is refused beside a cut link, and refusals come late](wide-write-is-refused-beside-a-cut-link.md)

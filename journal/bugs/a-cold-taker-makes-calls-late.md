@@ -4,7 +4,7 @@
 
 **Found by:** [a year of rows on 300 machines](../year-on-300.md).
 
-**How it showed:** Without hand-overs no call missed. Each one cost its taker 2-3 s of a full core, at 3,000 to 7,000 reads a second and with a queue of 300-400 ms. The taker then lent leaders itself, and 82-84% of the peak was on time.
+**How it showed:** A hand-over could cost its taker 2-3 s of a full core, at 3,000 to 7,000 reads a second and with a queue of 300-400 ms. The taker then lent leaders itself, and 49-84% of the peak was on time.
 
 **Cause:** A follower keeps neither its sums nor the rows at the ends of windows in the page cache, and has no kept windows. Nothing reads them ahead of a loan.
 
