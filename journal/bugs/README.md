@@ -1236,3 +1236,5 @@ and checked that it has the bug's scenario and asserts on rows, answers or the r
 - [A host that borrowed a leader became the last](a-borrower-adds-up-all-its-windows-again.md)
 - [The counts of cuts took up to 0.8 MB for each partition and table](counts-of-cuts-take-memory.md)
 - [A write to all partitions is refused beside a cut link, and refusals come late](wide-write-is-refused-beside-a-cut-link.md)
+- [`cluster up` took a node that was starting for one that had stopped](a-starting-node-passes-for-stopped.md)
+- [A node whose disk fills to the last byte takes no smaller copy](a-node-fills-its-reserve-and-stays-full.md)

@@ -52,8 +52,9 @@ Result<int> spawn_self(std::vector<std::string> arguments, const fs::path& log) 
   if (!lines) return system_failure("open", log, errno);
   const pid_t child = TH_TRY(start_child(
       std::move(arguments), {.input = nothing.get(), .output = lines.get(), .errors = lines.get(), .detached = true}));
-  // Its arguments appear a moment after the call returns.
-  wait_while([child] { return is_dying(child); }, kDyingPatience);
+  // For a moment after the call returns it has this program's arguments, and then none, before its own appear.
+  const std::string inherited = read_proc(getpid(), "cmdline");
+  wait_while([&] { return read_proc(child, "cmdline") == inherited || is_dying(child); }, kDyingPatience);
   return child;
 }
 
