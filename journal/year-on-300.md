@@ -94,7 +94,11 @@ All are `history` with its writes, and clients repeat a silent call after 400 ms
   Lending stays on: those are single runs in a drifting state, and [where hosts are robbed more](where-the-time-goes.md#what-we-changed-and-what-failed) it was far worse without.
 - **The fan-out is no limit here.** It spends 75 µs a call and moves partitions after 120 ms, as for the month. But it ran beside the nodes, whose sorting and scrub took the same cores, and its four runs range from 2% to 98%. We claim nothing by twice its misses.
 
-ORACLE
+| Run | Answers compared in full | With bounds | For their order | Of all those, over more than 300 days | Wrong |
+|---|---|---|---|---|---|
+| 500 calls/s | 159 | 390 | 481 | 77 | 0 |
+
+The oracle took 18 minutes on 32 cores for that.
 
 ## The promises
 

@@ -11,6 +11,6 @@ The command then found no node under that id, and stopped all that it had starte
 
 **Fix:** It also waits while the child has the parent's arguments.
 
-**Test:** None that fails without the fix, as the moment cannot be stretched from outside. A loop of `posix_spawn` that read the child's arguments at once saw the parent's in 7 of 20,000 starts at a load of 70, and none in 4,876.
+**Test:** None that fails without the fix, as the moment cannot be stretched from outside. A loop of `posix_spawn` that read the child's arguments at once saw the parent's in 7 of 20,000 starts at a load of 70, and an empty list in 4,876.
 
 **Cost:** 5 ms in such a start.
