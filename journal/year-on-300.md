@@ -97,8 +97,10 @@ All are `history` with its writes, and clients repeat a silent call after 400 ms
 | Run | Answers compared in full | With bounds | For their order | Of all those, over more than 300 days | Wrong |
 |---|---|---|---|---|---|
 | 500 calls/s | 159 | 390 | 481 | 77 | 0 |
+| The peak | 138 | 387 | 505 | 68 | 0 |
+| The faults | 163 | 419 | 448 | 73 | 0 |
 
-The oracle took 18 minutes on 32 cores for that.
+Each class had at least six in full. We did not count how many of the longest windows were among those. The oracle took 15 to 18 minutes for a run, on one more machine of 32 cores.
 
 ## The promises
 
@@ -122,4 +124,4 @@ Another 802 were missed in the first 11 s, a minute after a restart of all nodes
 **What this check lacks.** A loss of power dropped the unsynced writes of the nodes' logs and their boot memory, but not those of their other files, which did not fit the volume that can lose them. The recorder made no swap, restore, purge or single cut link, and no result expired.
 Its own tables are too small for stored sums under default limits, so only the oracle's check covers those. The host on the empty disk need not have caught up by the end.
 
-The machines took 670 core-hours.
+The machines took 690 core-hours.
